@@ -48,6 +48,9 @@ The test is `a_lost_hold_that_an_old_release_voided_does_not_lower_what_is_shown
 The index adds up a wallet's holds by expiry. So a negative reservation still cancelled any hold with the very same expiry, such as the end of a day, and that money could be spent.
 Now each replica of a group that has ever lost history also keeps a sum for each hold (`ports/hold_sums.rs`). It reads them from its book at the loss, and at each start. Nothing that is stored or sent changes.
 The tests are `a_lost_hold_that_an_old_release_voided_cancels_none_with_its_expiry`, which failed before, and `…cancels_no_earlier_one_with_its_expiry`.
+On real processes, with the void under 0.3.0, a payment took held money after the upgrade, and now is declined.
+That run showed that a restored cluster, which records no loss, still spent it. So a restore lists the wallet and expiry of each lost hold, and a group with such a list counts apart too.
+The test is `a_restored_void_of_a_lost_hold_cancels_no_hold_with_its_expiry`.
 
 The first attempt did that in every group, and passed the same test. But a start then reads every hold that has not expired, settled ones too.
 A store opened in 0.05 s with 250,000 settled holds, 0.4 s with a million and 1.0 s with two million, in one run on a busy machine with its files in memory. Clusters that never had a write-off would have paid that too.
@@ -55,9 +58,9 @@ A store opened in 0.05 s with 250,000 settled holds, 0.4 s with a million and 1.
 **The cost** is that read, in a group with a loss, during which its lane does nothing else. Each of its open holds takes about 100 more bytes of memory, by reasoning.
 
 ## What is left
-- A group that has recorded no loss still adds up by expiry. It can have such a reservation if it was restored from a backup, or if 0.3.0 drew twice on a hold whose owner's group had lost the first draw.
+- A group that has recorded no loss still adds up by expiry. It can have such a reservation if 0.3.0 drew twice on a hold whose owner's group had lost the first draw.
   The test is `known_bug_an_old_releases_second_void_cancels_a_hold_with_its_expiry`.
-- If a negative reservation has expired before `upgrade finalize`, or before a restore, reads of the time when it was open show what 0.3.0 showed, though they were right until that expiry. No fix has been tried.
+- If a negative reservation has expired before `upgrade finalize`, reads of the time when it was open show what 0.3.0 showed, though they were right until that expiry. No fix has been tried.
   The test is `known_bug_a_lost_hold_that_an_old_release_voided_lowers_the_past_if_it_expires_before_finalize`.
 - The hold's group never learns the difference for good. So a hold that was left with nothing reserved can be voided again and again, each time with no effect.
 - Refunds and captures that only one group counted were [mended later](lost-legs.md).

@@ -1,4 +1,5 @@
-//! A restore of legs that a write-off took, and that a late copy of their Prepare then posted.
+//! A restore of legs that a write-off took, and that a late copy of their Prepare then posted, or that
+//! release 0.3.0 then released.
 
 use std::sync::Arc;
 
@@ -15,6 +16,8 @@ use crate::harness::transfer;
 const PAYER: WalletId = 1;
 /// Each is paid 9, under its own number as the id, and loses its leg. The even ones have it posted late.
 const PAYEES: std::ops::Range<WalletId> = 2..12;
+/// Of three groups, it is not in the payer's, which records a loss when it is restored.
+const HELD: WalletId = 3;
 const TERMS: Terms =
     Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
 const OPENED: Timestamp = Timestamp::from_nanos(1 << 60);
@@ -25,6 +28,27 @@ fn after(seconds: WalletId) -> Timestamp {
 
 fn payment(payee: WalletId) -> Transfer {
     transfer(payee.into(), &[(PAYER, -9), (payee, 9)])
+}
+
+/// Two holds on one wallet with one expiry, and 0.3.0's void of the second, whose leg is lost.
+fn holds() -> [Transfer; 3] {
+    use meridian_model::Kind::{Hold, Void};
+    let expiry = Expiry::At(after(1 << 30));
+    let planned = |id, hold, kind, actions: [Action; 2]| {
+        let mut transfer = Transfer::of_kind(id, Some(2), kind, None, "".into()).unwrap();
+        let step = |(wallet, action)| Step { wallet, currency: TERMS.currency, action };
+        let steps = [2, HELD].into_iter().zip(actions).map(step).collect();
+        transfer.operation.as_mut().unwrap().plan = Plan { hold: Some((hold, expiry)), steps };
+        transfer.legs = [2, HELD].into_iter().map(|wallet| Leg { wallet, change: 0 }).collect();
+        transfer
+    };
+    let hold = |id, amount: i64| {
+        let legs = [(2, amount), (HELD, -amount)];
+        let legs = legs.map(|(wallet, change)| AskedLeg { wallet, change, currency: None }).into();
+        planned(id, id, Hold { legs, expiry }, [Action::Expect, Action::Reserve(amount)])
+    };
+    let void = Void { hold: Identity { owner: 2, id: 91 } };
+    [hold(90, 60), hold(91, 40), planned(92, 91, void, [0, 40].map(Action::Release))]
 }
 
 fn is_posted_late(payee: &WalletId) -> bool {
@@ -57,7 +81,8 @@ impl Source for Torn {
 
     async fn audit(&self, _: Option<Timestamp>) -> Result<Audited> {
         let payees = PAYEES.map(|it| (it, if is_posted_late(&it) { 109 } else { 100 }));
-        let fingerprint = Fingerprint::of_wallets(TERMS, payees.chain([(PAYER, 10)]));
+        let mut fingerprint = Fingerprint::of_wallets(TERMS, payees.chain([(PAYER, 10)]));
+        fingerprint += Fingerprint::of_held(HELD, 60 - 40);
         Ok(Audited { at: after(100), fingerprint })
     }
 
@@ -73,7 +98,9 @@ impl Source for Torn {
         };
         let leg = |wallet| vec![Leg { wallet, change: 9 }];
         let late = PAYEES.filter(is_posted_late).map(|it| half(it, 50 + it, vec![], leg(it)));
-        Ok(PAYEES.map(|it| half(it, it, leg(it), vec![])).chain(late).collect())
+        let mut hold = half(91, 91, vec![Leg { wallet: HELD, change: 0 }], vec![]);
+        hold.position.identity.owner = 2;
+        Ok(PAYEES.map(|it| half(it, it, leg(it), vec![])).chain(late).chain([hold]).collect())
     }
 }
 
@@ -84,8 +111,8 @@ impl Feed for Torn {
 
     async fn next(&mut self) -> Result<Vec<Event>> {
         let mut events = vec![Event::opened(OPENED, TERMS, (PAYER..PAYEES.end).collect())];
-        for payee in PAYEES {
-            let (transfer, outcome) = (payment(payee), Outcome::confirmed(after(payee)));
+        for transfer in PAYEES.map(payment).chain(holds()) {
+            let outcome = Outcome::confirmed(after(transfer.identity.id as u64));
             let position = Position { timestamp: outcome.timestamp, identity: transfer.identity };
             let kind = Kind::Decided { transfer, outcome, currency: TERMS.currency };
             events.push(Event::new(position, kind));
@@ -96,12 +123,27 @@ impl Feed for Torn {
     }
 }
 
-#[test]
-fn a_restored_transfer_is_confirmed_only_if_its_lost_leg_was_posted_late() {
+fn back_up() -> tempfile::TempDir {
     let place = tempfile::tempdir().unwrap();
     let location = Location::parse(place.path().to_str().unwrap(), |_| None).unwrap();
     block_on(Writer::new(&Repository::new(Arc::new(location), None), &Torn).catch_up()).unwrap();
+    place
+}
 
+#[test]
+fn a_restored_void_of_a_lost_hold_cancels_no_hold_with_its_expiry() {
+    let place = back_up();
+    let new = restore(place.path(), "--shards 3");
+    let pay = |id, amount: i64| {
+        block_on(new.client.transfer(transfer(id, &[(2, amount), (HELD, -amount)])))
+    };
+    assert_ne!(pay(200, 41).unwrap().verdict, Verdict::Confirmed, "held money is spent");
+    assert_eq!(pay(201, 40).unwrap().verdict, Verdict::Confirmed);
+}
+
+#[test]
+fn a_restored_transfer_is_confirmed_only_if_its_lost_leg_was_posted_late() {
+    let place = back_up();
     for shards in [1, 3] {
         let new = restore(place.path(), &format!("--shards {shards}"));
         for payee in PAYEES {

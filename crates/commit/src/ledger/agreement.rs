@@ -314,7 +314,10 @@ impl<B: Book> Ledger<B> {
             AgreementRecord::Unposted { peer, lost } => {
                 agreement.unposted.extend(lost.into_iter().map(|it| (peer, it)));
             }
-            AgreementRecord::Overreleased(found) => agreement.overreleased.extend(found),
+            AgreementRecord::Overreleased(found) => {
+                agreement.overreleased.extend(found);
+                self.book.count_holds_apart();
+            }
             AgreementRecord::PostedLate(Position { timestamp, identity }) => {
                 agreement.posted_late.insert((identity, timestamp));
             }

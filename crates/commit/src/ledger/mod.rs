@@ -104,7 +104,7 @@ pub struct Ledger<B> {
 
 impl<B: Book> Ledger<B> {
     pub fn new(group: GroupId, sharding: Sharding, mut book: B, state: State) -> Self {
-        if !state.agreement.losses.is_empty() {
+        if !state.agreement.losses.is_empty() || !state.agreement.overreleased.is_empty() {
             book.count_holds_apart();
         }
         let prepared_bytes = state.prepared.iter().map(|(_, it)| it.body.bytes()).sum();

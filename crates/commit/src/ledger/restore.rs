@@ -163,6 +163,9 @@ impl<B: Book> Ledger<B> {
                     .agreement
                     .lost_draws
                     .insert((original, wallet, position.timestamp), amount);
+            } else if let (Some(Tally::Expiring { expiry, slot }), 1..) = (Tally::of(key), amount) {
+                // Release 0.3.0 may have gone on to release this hold.
+                self.state.agreement.overreleased.insert((slot, expiry));
             }
         }
     }
