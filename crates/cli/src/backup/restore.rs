@@ -219,8 +219,7 @@ type Routes = Vec<Route>;
 
 fn route(sharding: Sharding, routes: &mut Routes, record: &Record, offset: usize) {
     routes.resize_with(sharding.groups as usize, Default::default);
-    let mut add = |wallet| {
-        let group = sharding.group_of(wallet);
+    let mut add_to = |group| {
         let Route { offsets, rows, posted } = &mut routes[group as usize];
         *rows += 1;
         if offsets.last() != Some(&offset) {
@@ -228,6 +227,11 @@ fn route(sharding: Sharding, routes: &mut Routes, record: &Record, offset: usize
             *posted = posted.wrapping_add(record.posted(|it| sharding.group_of(it) == group));
         }
     };
+    // It may be a draw, whose original's group must know which of its legs can yet be posted late.
+    if matches!(record, Record::HalfApplied(half) if !half.missing.is_empty()) {
+        (0..sharding.groups).for_each(&mut add_to);
+    }
+    let mut add = |wallet| add_to(sharding.group_of(wallet));
     add(record.position().identity.owner);
     match record {
         Record::Event(Event { kind: Kind::Opened { wallets, .. }, .. }) => {

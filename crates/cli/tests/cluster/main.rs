@@ -64,6 +64,7 @@ mod sources;
 mod spreading;
 mod strangers;
 mod tokens;
+mod torn_draws;
 mod truthful;
 mod unary;
 mod upgrade;

@@ -7,13 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
-    Draw, DrawNote, Endpoint, GroupId, GroupPlan, Position, Topology, Transfer, Verdict, WalletId,
+    Draw, DrawNote, Endpoint, GroupId, GroupPlan, Identity, Position, Topology, Transfer, Verdict,
+    WalletId,
 };
 use meridian_protocol::ports::{Book, JournalPage, Tally, TallyKey, TallyRange, Unreadable};
 use meridian_protocol::wire::{
     AgreementMessage, LISTED_MAX, SHARED_FORMAT, SharedCursor, SharedListing, SharedPage,
 };
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use super::Leader;
 use super::agreement::AgreementStep;
@@ -198,15 +199,53 @@ impl<B: Book> Leader<'_, B> {
         range.keys.start = from.clamp(range.keys.start, range.keys.end);
         let rows = self.ledger.book.tallies(&range, LISTED_MAX + 1)?;
         *budget = budget.saturating_sub(ROW * (1 + rows.len()));
+        let mut late = BTreeMap::<_, Vec<_>>::new();
+        for &(identity, at) in &self.ledger.state.agreement.posted_late {
+            late.entry(at).or_default().push(identity);
+        }
         for &(key, amount) in rows.iter().take(LISTED_MAX) {
             if let Some(Tally::Noted { at, original, wallet }) = Tally::of(key)
                 && self.ledger.sharding.group_of(original.owner) == peer
             {
+                let at = match late.get(&at) {
+                    Some(posted) => self.confirmed_at(original, at, posted)?.unwrap_or(at),
+                    None => at,
+                };
                 page.draws.push((at, Draw { original, wallet, amount }));
             }
         }
         let rest = SharedCursor::Unposted(Position::end_of(Timestamp::ZERO));
         Ok(rows.get(LISTED_MAX).map_or(rest, |it| SharedCursor::Draws(it.0)))
+    }
+
+    /// The timestamp by which other groups know the draw that is noted `at`, if it is one of those that were posted
+    /// `late` then. None if there is any doubt, since it is better counted twice than not at all.
+    fn confirmed_at(
+        &self,
+        original: Identity,
+        at: Timestamp,
+        late: &[Identity],
+    ) -> Result<Option<Timestamp>, Unreadable> {
+        let first_at =
+            |at| Tally::NotedBy { at, by: 0, original: Identity { owner: 0, id: 0 } }.key();
+        let keys = first_at(at)..first_at(at + Span::NANOSECOND);
+        let range = TallyRange { keys, after: at - Span::NANOSECOND };
+        let mut noted = self.ledger.book.tallies(&range, usize::MAX)?;
+        noted.retain(
+            |it| matches!(Tally::of(it.0), Some(Tally::NotedBy { original: of, .. }) if of == original),
+        );
+        // The notes of several would have been added up.
+        let [(key, 1)] = noted[..] else { return Ok(None) };
+        let is_it = |&identity: &_| {
+            Tally::noted_by(Position { timestamp: at, identity }, original).key() == key
+        };
+        let Some(identity) = late.iter().copied().find(is_it) else { return Ok(None) };
+        let owners = self.ledger.sharding.group_of(identity.owner);
+        let earlier = (owners, Position::end_of(Timestamp::ZERO))
+            ..(owners, Position { timestamp: at, identity });
+        let lost = self.ledger.state.agreement.unposted.range(earlier).map(|it| it.1);
+        let mut lost = lost.filter(|it| it.identity == identity).map(|it| it.timestamp);
+        Ok(lost.next().filter(|_| lost.next().is_none()))
     }
 
     /// All of them, since nothing says when the peer logged each.

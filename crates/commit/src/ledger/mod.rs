@@ -100,6 +100,7 @@ pub struct Ledger<B> {
     flaw: Option<Flaw>,
     /// Empty between entries.
     commits: Vec<(PrepareNumber, Timestamp)>,
+    torn_draws: restore::TornDraws,
 }
 
 impl<B: Book> Ledger<B> {
@@ -117,6 +118,7 @@ impl<B: Book> Ledger<B> {
             prepared_bytes,
             flaw: None,
             commits: vec![],
+            torn_draws: Default::default(),
         }
     }
 

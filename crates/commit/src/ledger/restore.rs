@@ -1,10 +1,13 @@
 //! Writes another cluster's history straight into the book, in the feed's order, before any log exists.
 //! No rule of money is checked: each outcome is a fact already.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use meridian_model::feed::Loss;
 use meridian_model::packing::{put_content, put_plan};
 use meridian_model::{
-    Action, Draw, DrawNote, Expiry, Leg, OpenHold, Plan, Position, Step, Terms, Verdict, WalletId,
+    Action, Draw, DrawNote, Expiry, Identity, Leg, OpenHold, Plan, Position, Step, Terms, Verdict,
+    WalletId,
 };
 use meridian_protocol::ports::{Book, Decision, Tally};
 use meridian_time::{Span, Timestamp};
@@ -12,6 +15,31 @@ use meridian_time::{Span, Timestamp};
 use super::checks::require;
 use super::posting::{tallies_of_draw, tallies_of_note};
 use super::{Flaw, Ledger, Posting, Record, tallies_of};
+
+/// The draws that a restore has counted although some of their legs were lost. Those may follow at a later timestamp.
+#[derive(Default)]
+pub(super) struct TornDraws(BTreeMap<Identity, TornDraw>);
+
+struct TornDraw {
+    original: Identity,
+    amounts: BTreeMap<WalletId, i64>,
+    posted: BTreeSet<WalletId>,
+}
+
+impl TornDraws {
+    /// False if it is the rest of one that has been counted: the same draw, with none of the same legs.
+    fn add(&mut self, by: Identity, draw: TornDraw) -> bool {
+        if let Some(known) = self.0.get_mut(&by)
+            && (known.original, &known.amounts) == (draw.original, &draw.amounts)
+            && known.posted.is_disjoint(&draw.posted)
+        {
+            known.posted.extend(draw.posted);
+            return false;
+        }
+        self.0.insert(by, draw);
+        true
+    }
+}
 
 impl<B: Book> Ledger<B> {
     /// Takes all of this group's wallets that were opened at `stamp`, which several groups may have done.
@@ -63,6 +91,19 @@ impl<B: Book> Ledger<B> {
                 content.clear();
                 put_content(content, transfer);
                 self.restore_tallies(position, content, missing);
+            }
+            if !missing.is_empty()
+                && let Some(original) = transfer.original()
+            {
+                let posted = transfer
+                    .legs
+                    .iter()
+                    .filter(|it| transfer.has_effect(it) && !missing.contains(it));
+                let (amounts, posted) = (
+                    meridian_money::draws(transfer).collect(),
+                    posted.map(|it| it.wallet).collect(),
+                );
+                self.torn_draws.add(position.identity, TornDraw { original, amounts, posted });
             }
         }
         if self.sharding.group_of(position.identity.owner) == self.group {
@@ -123,8 +164,11 @@ impl<B: Book> Ledger<B> {
     fn restore_draws(&mut self, position: Position, legs: &[Leg], drawn: &[Draw]) {
         let Some(&Draw { original, .. }) = drawn.first() else { return };
         let (slot, mut tallies) = (self.book.find(original.owner), vec![]);
+        let amounts = drawn.iter().map(|it| (it.wallet, it.amount)).collect();
+        let posted = legs.iter().map(|it| it.wallet).collect();
+        let is_new = self.torn_draws.add(position.identity, TornDraw { original, amounts, posted });
         if legs.iter().all(|leg| leg.wallet != original.owner) {
-            if slot.is_some() {
+            if slot.is_some() && is_new {
                 let rows =
                     drawn.iter().map(|it| ((original, it.wallet, position.timestamp), it.amount));
                 self.state.agreement.lost_draws.extend(rows);

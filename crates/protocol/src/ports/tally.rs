@@ -27,7 +27,7 @@ pub enum Tally {
     Draw { slot: Slot, at: Timestamp, by: u64, original: TransferId, wallet: WalletId },
     /// Since format 27. The same in a participant's book, in case the original's group should lose it.
     Noted { at: Timestamp, original: Identity, wallet: WalletId },
-    /// One, for each commit that is noted. Only a backup reads it.
+    /// One, for each commit that is noted. It leads from its identity to its note.
     NotedBy { at: Timestamp, by: u64, original: Identity },
     /// How much more of a wallet was reserved at this timestamp, or less.
     Held { slot: Slot, at: Timestamp },

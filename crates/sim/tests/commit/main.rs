@@ -13,6 +13,7 @@ mod idle;
 mod invalid;
 mod known_bugs;
 mod late_decline;
+mod late_draws;
 mod lost_holds;
 mod lost_votes;
 mod missed_aborts;

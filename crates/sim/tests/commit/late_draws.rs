@@ -1,0 +1,83 @@
+//! A write-off takes a refund or capture from a participant, and a very late copy of its Prepare is posted there.
+
+use meridian_model::*;
+use meridian_sim::{Fault, Loss, Violation, Weather, play_the_operator};
+
+use crate::operations::{capture, hold, pay, refund};
+use crate::story::{Ending, MOMENT, SECOND, Story};
+
+/// 6 of 9 are drawn, and then the owner's group is written off. Returns why draws of 4 and of 3 are declined,
+/// or None if no copy came.
+fn draw_the_rest(
+    seed: u64,
+    is_capture: bool,
+    owner_loses_it: bool,
+) -> Result<Option<[Option<Reason>; 2]>, Violation> {
+    let mut story = Story::begin(seed)?;
+    let ([shop], [payer]) = (story.open(0, [100]), story.open(1, [100]));
+    let legs = |amount: i64| [(shop, -amount), (payer, amount)];
+    let first = story
+        .apply(shop, if is_capture { hold(&legs(9), SECOND * 10_000) } else { pay(&legs(-9)) });
+    assert_eq!(story.verdict(first), Verdict::Confirmed);
+    let original = story.identity(first);
+    let draw = |story: &mut Story, amount| {
+        let kind = match is_capture {
+            true => capture(original, &legs(amount), true),
+            false => refund(original, &legs(amount)),
+        };
+        let call = story.apply(shop, kind);
+        let Reply::Transfer(outcome) = story.reply(call) else { panic!("it has no outcome") };
+        outcome.reason
+    };
+    let (shops, payers) = (story.nodes(0), story.nodes(1));
+    story.wait(SECOND)?;
+    let cut_off = |story: &mut Story| story.stop(&shops[2..]);
+    if owner_loses_it {
+        cut_off(&mut story);
+    }
+    story.world.inject(Fault::SlowDisk { node: payers[0], length: MOMENT * 20 });
+    let weather = Weather { repeated: 100, delay: SECOND * 60, ..Weather::default() };
+    story.world.inject(Fault::Weather { weather, length: MOMENT });
+    assert_eq!(draw(&mut story, 6), None);
+    story.stop(&payers);
+
+    // As `Story::write_off` does, but the shop's last node stays behind.
+    story.world.inject(Fault::Mend);
+    for node in payers {
+        let loss = if node == payers[0] { Loss::Unsynced } else { Loss::Everything };
+        story.world.inject(Fault::Start { node, loss });
+    }
+    story.wait(SECOND)?;
+    cut_off(&mut story);
+    for _ in 0..2 {
+        story.wait(SECOND * 6)?;
+        play_the_operator(&mut story.world, &|node, _| payers[1..].contains(&node));
+    }
+    story.wait(SECOND * 50)?;
+    if story.count("legs_posted_late") == 0 {
+        return Ok(None);
+    }
+    story.stop(&shops[..2]);
+    story.write_off(&shops[..2])?;
+    Ok(Some([4, 3].map(|amount| draw(&mut story, amount))))
+}
+
+fn counts_once(owner_loses_it: bool) -> Ending {
+    for is_capture in [false, true] {
+        let mut runs = (1..=40).map(|seed| draw_the_rest(seed, is_capture, owner_loses_it));
+        let reasons =
+            runs.find_map(Result::transpose).expect("no copy came after the write-off")?;
+        assert_eq!(reasons, [Some(Reason::Exceeded), None], "a capture: {is_capture}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_draw_that_was_posted_late_counts_once_after_a_write_off_of_its_owners_group() -> Ending {
+    counts_once(false)
+}
+
+#[test]
+fn a_draw_that_only_its_late_posting_has_kept_still_counts() -> Ending {
+    counts_once(true)
+}
