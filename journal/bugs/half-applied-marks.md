@@ -42,6 +42,6 @@ A restore of late legs has `a_restored_transfer_is_confirmed_only_if_its_lost_le
 While one of those groups is down and no other lacks a leg, it ends `unknown`.
 Format 27 has two more messages, one more record, and 32 bytes of the checkpoint for each late posting, or after a restore for each transfer that is in no journal.
 
-**What is left.** `status` counts marks, whether or not their legs are back. A hold that was posted late and expires after a span stays half applied, since its groups then disagree about its expiry.
+**What is left.** `status` counts marks, whether or not their legs are back. A hold's debit [is no longer posted late](voided-hold-came-back.md).
 A leg that was posted late before `upgrade finalize` is not found.
-The tests are `known_bug_a_hold_that_is_posted_late_stays_half_applied` and, for the cost, `known_bug_a_resend_of_a_marked_transfer_waits_for_a_stopped_group`.
+The test of the cost is `known_bug_a_resend_of_a_marked_transfer_waits_for_a_stopped_group`.

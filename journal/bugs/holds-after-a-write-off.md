@@ -62,5 +62,5 @@ A store opened in 0.05 s with 250,000 settled holds, 0.4 s with a million and 1.
   The test is `known_bug_an_old_releases_second_void_cancels_a_hold_with_its_expiry`.
 - If a negative reservation has expired before `upgrade finalize`, reads of the time when it was open show what 0.3.0 showed, though they were right until that expiry. No fix has been tried.
   The test is `known_bug_a_lost_hold_that_an_old_release_voided_lowers_the_past_if_it_expires_before_finalize`.
-- The hold's group never learns the difference for good. So a hold that was left with nothing reserved can be voided again and again, each time with no effect.
+- A lost hold that was voided could come back and be captured. That was [mended later](voided-hold-came-back.md).
 - Refunds and captures that only one group counted were [mended later](lost-legs.md).

@@ -57,6 +57,9 @@ pub enum Action {
 }
 
 impl Action {
+    /// Since format 27. Ends a hold for a wallet whose group has lost it, so that there is nothing to release.
+    pub const FORGO: Self = Self::Reserve(0);
+
     /// How much more of the wallet is held afterwards.
     pub fn held_change(self) -> i64 {
         match self {
@@ -104,7 +107,9 @@ impl Transfer {
     pub fn has_effect(&self, leg: &Leg) -> bool {
         let action = self.operation.as_ref().map(|it| it.plan.action_on(leg.wallet));
         leg.change != 0
-            || action.is_some_and(|it| it.held_change() != 0 || matches!(it, Action::Amend(_)))
+            || action.is_some_and(|it| {
+                it.held_change() != 0 || matches!(it, Action::Amend(_) | Action::FORGO)
+            })
     }
 
     /// As its plan has it.

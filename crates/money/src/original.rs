@@ -21,6 +21,8 @@ pub struct Original {
     pub reserved: BTreeMap<WalletId, i64>,
     /// The same where it is more, because the wallet's group has lost a draw that still counts.
     pub over_reserved: BTreeMap<WalletId, i64>,
+    /// Whether the cluster's format has [`Action::FORGO`].
+    pub may_forgo: bool,
 }
 
 /// How much a planned operation takes of each wallet's leg in its original, if it is confirmed.
@@ -29,6 +31,8 @@ pub fn draws(transfer: &Transfer) -> impl Iterator<Item = (WalletId, i64)> {
     let steps = drawing.flat_map(|it| &it.plan.steps).zip(transfer.legs.iter());
     let amounts = steps.map(|(step, leg)| match step.action {
         Action::Release(amount) => (leg.wallet, amount),
+        // No leg is larger, so nothing is left of it.
+        Action::FORGO => (leg.wallet, i64::MAX),
         _ => (leg.wallet, leg.change.wrapping_abs()),
     });
     amounts.filter(|&(_, amount)| amount != 0)
@@ -57,7 +61,14 @@ impl Original {
             currency: steps.get(at).map_or(currency, |step| step.currency),
         });
         let (reserved, over_reserved) = Default::default();
-        Some(Self { legs: legs.collect(), expiry, drawn, reserved, over_reserved })
+        Some(Self {
+            legs: legs.collect(),
+            expiry,
+            drawn,
+            reserved,
+            over_reserved,
+            may_forgo: false,
+        })
     }
 
     pub fn leg_count(&self) -> usize {
@@ -89,6 +100,12 @@ impl Original {
     /// What settling the hold releases of the wallet.
     pub(crate) fn releasable(&self, wallet: WalletId) -> i64 {
         self.left(wallet).max(self.over_reserved.get(&wallet).copied().unwrap_or(0))
+    }
+
+    /// The debits that have not been drawn, and of which nothing is reserved.
+    pub(crate) fn lost_debits(&self) -> impl Iterator<Item = &ResolvedLeg> {
+        let is_lost = |wallet| self.undrawn(wallet) > 0 && self.releasable(wallet) == 0;
+        self.legs.iter().filter(move |leg| self.may_forgo && leg.change < 0 && is_lost(leg.wallet))
     }
 
     pub(crate) fn is_settled(&self) -> bool {

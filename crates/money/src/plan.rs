@@ -190,6 +190,13 @@ impl Draft {
                 Action::Release(hold.releasable(leg.wallet)),
             );
         }
+        // A lost reservation can come back, and must find the hold ended.
+        for leg in hold.lost_debits().filter(|_| !keeps_rest) {
+            let step = Step { wallet: leg.wallet, currency: leg.currency, action: Action::FORGO };
+            if self.steps.get(&leg.wallet).is_none_or(|it| it.0 == 0) {
+                self.steps.insert(leg.wallet, (0, step));
+            }
+        }
         Ok(())
     }
 }

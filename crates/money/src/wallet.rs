@@ -24,6 +24,7 @@ impl ActionKind {
         match action {
             Action::Post => Self::Post,
             Action::PostPrivileged => Self::PostPrivileged,
+            Action::FORGO => Self::Capture,
             Action::Reserve(_) => Self::Reserve,
             Action::Expect => Self::Expect,
             Action::Release(_) if action.held_change() == change => Self::Capture,

@@ -27,6 +27,8 @@ const POSTED_LATE: &str =
     "posted a committed transfer late, as it was prepared twice: run `meridian audit --transfers`";
 const LEFT_OUT: &str =
     "left out a committed transfer that spends a lost one: run `meridian audit --transfers`";
+const HOLD_LEFT_OUT: &str =
+    "left out a lost hold, as it was prepared twice: run `meridian audit --transfers`";
 
 fn claim_request<'a>(prepare: &Prepare, postings: &'a [Posting]) -> ClaimRequest<'a> {
     let age = Age::new(prepare.since, prepare.identity, postings);
@@ -478,11 +480,16 @@ impl<B: Book> Leader<'_, B> {
     /// When to post a remote attempt that its owner has committed `at`. That is `at`, unless a write-off has
     /// made a group forget what it had said. If we prepared it a second time, it lands at the new stamp.
     /// If a credit that it spends was lost, its legs here are left out, since they would overdraw.
+    /// So is a late reservation, since its hold may have been ended meanwhile.
     #[inline]
     fn posting_time(&mut self, prepare: PrepareNumber, at: Timestamp) -> Option<Timestamp> {
-        let earliest = self.ledger.earliest_commit(prepare);
+        let mut earliest = self.ledger.earliest_commit(prepare);
         let (counter, what) = match earliest {
             Some(earliest) if earliest <= at => return Some(at),
+            Some(_) if self.is_lost_reservation(prepare, at) => {
+                earliest = None;
+                (&mut self.lane.turn.counters.legs_left_out, HOLD_LEFT_OUT)
+            }
             Some(_) => (&mut self.lane.turn.counters.legs_posted_late, POSTED_LATE),
             None => (&mut self.lane.turn.counters.legs_left_out, LEFT_OUT),
         };
@@ -494,6 +501,14 @@ impl<B: Book> Leader<'_, B> {
         }
         self.lane.turn.note(self.ledger.group, self.leadership.term, what);
         earliest
+    }
+
+    /// Only if the group knows of the loss, since it then has the hold marked as half applied.
+    #[cold]
+    fn is_lost_reservation(&self, prepare: PrepareNumber, at: Timestamp) -> bool {
+        let plan = self.ledger.prepared(prepare).body.plan();
+        plan.is_some_and(|it| it.steps.iter().any(|step| step.action.held_change() > 0))
+            && self.ledger.state.agreement.losses.iter().any(|it| it.after < at)
     }
 
     /// Asks after the results that are overdue.

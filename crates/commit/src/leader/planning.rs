@@ -25,6 +25,7 @@ use meridian_protocol::{Turn, timing};
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use super::hashing::{IdentityMap, identity_map};
+use super::reservations::REPORT_FORMAT;
 use super::tables::shrink_after_burst;
 use super::{Leader, Leadership, LookupError, RareAfterCommit};
 use crate::ledger::Record;
@@ -255,6 +256,7 @@ impl<B: Book> Leader<'_, B> {
         self.ledger.read_reserved(&mut found, placed).or(Err(LookupError::NotYet))?;
         let reported = self.leadership.reservations.reported(placed.identity);
         found.reserved.extend(reported.into_iter().flatten());
+        found.may_forgo = self.lane.turn.config.topology.format >= REPORT_FORMAT;
         Ok(found)
     }
 

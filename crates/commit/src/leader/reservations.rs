@@ -3,13 +3,14 @@
 //! Both groups keep count, and a write-off can leave the counts apart. The wallet's is the one that guards
 //! money. So **no group prepares a step that releases more than its own book reserves for that hold.** It
 //! reports the true amount to the hold's leader instead, which plans the next try within that.
+//! If that is nothing, a void or final capture [forgoes](Action::FORGO) the wallet's share, and its group vouches for that too.
 //!
 //! The wallet's group may also reserve more, for a hold that the other has lost or takes for settled. A void
 //! that the wallet itself owns then frees that. `models/reserved.pml` has the argument for the first rule.
 
 use std::collections::BTreeMap;
 
-use meridian_model::{Format, Identity, Kind, Plan, Reason, Transfer, WalletId};
+use meridian_model::{Action, Format, Identity, Kind, Plan, Reason, Transfer, WalletId};
 use meridian_money::Planned;
 use meridian_protocol::ports::{Book, Safeguard, Unreadable};
 use meridian_protocol::timing;
@@ -24,7 +25,7 @@ use super::{Leader, Leadership};
 use crate::ledger::AgreementRecord;
 
 /// The first that has [`AgreementMessage::Reserved`]. Until then a draw that needs a report waits.
-const REPORT_FORMAT: Format = 27;
+pub(super) const REPORT_FORMAT: Format = 27;
 
 /// How much more of each wallet is held, or for a report, how much is.
 type Amounts = BTreeMap<WalletId, i64>;
@@ -113,9 +114,11 @@ impl<B: Book> Leader<'_, B> {
         if self.keeps(hold) {
             return None;
         }
-        let amounts = plan.steps.iter().map(|step| (step.wallet, step.action.held_change()));
+        let steps = plan.steps.iter();
+        let changes = steps.filter(|it| it.action.held_change() != 0 || it.action == Action::FORGO);
+        let amounts = changes.map(|step| (step.wallet, step.action.held_change()));
         let is_ours = |wallet| self.ledger.sharding.group_of(wallet) == self.group();
-        let amounts = Amounts::from_iter(amounts.filter(|it| it.1 != 0 && is_ours(it.0)));
+        let amounts = Amounts::from_iter(amounts.filter(|it| is_ours(it.0)));
         (!amounts.is_empty()).then_some((hold, HoldChange { by, identity, amounts }))
     }
 
@@ -148,12 +151,14 @@ impl<B: Book> Leader<'_, B> {
         // Of one identity's attempts, only one commits.
         let others = || undecided.iter().filter(|it| it.identity != change.identity);
         let mut short = Amounts::new();
-        for (&wallet, &amount) in change.amounts.iter().filter(|it| *it.1 < 0) {
+        for (&wallet, &amount) in change.amounts.iter().filter(|it| *it.1 <= 0) {
             // A plan that releases has the expiry as a timestamp.
             let expiry = expiry.of_hold_placed_at(Timestamp::ZERO);
             let Ok(reserved) = self.ledger.reserved(wallet, hold, expiry) else { return false };
             let releases = others().filter_map(|it| it.amounts.get(&wallet)).filter(|&&it| it < 0);
-            if releases.fold(reserved + amount, |left, &it| left.saturating_add(it)) < 0 {
+            let left = releases.fold(reserved + amount, |left, &it| left.saturating_add(it));
+            // What is forgone may have come back since it was reported.
+            if left < 0 || amount == 0 && reserved > 0 {
                 short.insert(wallet, reserved);
             }
         }

@@ -182,7 +182,7 @@ fn suits(plan: &Plan, legs: &[Leg]) -> bool {
     let is_possible = |leg: &Leg, action| match action {
         Action::Post | Action::PostPrivileged => true,
         Action::Release(0) => leg.change == 0,
-        Action::Reserve(1..) | Action::Expect => leg.change == 0 && plan.hold.is_some(),
+        Action::Reserve(0..) | Action::Expect => leg.change == 0 && plan.hold.is_some(),
         Action::Release(amount @ 1..) => (-amount..=0).contains(&leg.change) && plan.hold.is_some(),
         Action::Reserve(_) | Action::Release(_) | Action::Amend(_) => false,
     };

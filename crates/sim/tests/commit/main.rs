@@ -21,6 +21,7 @@ mod openings;
 mod operations;
 mod orphaned_prepare;
 mod overflow;
+mod returning_holds;
 mod stopped_payer;
 mod story;
 mod write_offs;

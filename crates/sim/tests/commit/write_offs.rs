@@ -229,10 +229,9 @@ fn a_transfer_is_whole_again_once_a_written_off_disk_has_brought_its_leg_back() 
     Ok(())
 }
 
-/// Its groups then differ about its expiry, so the hold cannot be captured.
+/// Posted late, it would have another expiry in the payer's group, and could not be captured.
 #[test]
-#[should_panic(expected = "a hold that reserves its money is called half applied")]
-fn known_bug_a_hold_that_is_posted_late_stays_half_applied() {
+fn a_late_copy_of_a_half_applied_hold_reserves_nothing() {
     for seed in 1..=40 {
         let mut story = Story::begin(seed).unwrap();
         let ([shop], [payer], nodes) = (story.open(0, [0]), story.open(1, [9]), story.nodes(1));
