@@ -15,9 +15,9 @@ A row's cursor from 0.3.0 says nothing of losses, so it is refused if it lies ab
 
 **The test** is `every_call_refuses_a_cursor_from_the_history_that_a_write_off_lost`.
 
-**What is left.** A write-off that loses nothing refuses cursors too, unless [its survivors prove that](harmless-write-offs.md). In one run, A and B are idle while C is down. In another, they confirm a transfer within their group, and a consumer reads past it.
+**What is left.** A write-off that loses nothing refuses cursors too. In one run, A and B are idle while C is down. In another, they confirm a transfer within their group, and a consumer reads past it.
 Both are then destroyed. C's disk and the consumer's watermark are the same in both runs, so the cursor must be refused in both.
-Only a cursor with a digest of every event could tell them apart, and no group keeps one for past times.
+Only a cursor with a digest of every event could tell them apart, and no group keeps one for past times. A write-off that is known to be harmless could log no loss. [That was tried, and undone](harmless-write-offs.md).
 The test is `known_bug_a_write_off_that_loses_nothing_ends_a_feed`.
 
 The fix also [refused sound cursors](sound-cursors-called-lost.md).

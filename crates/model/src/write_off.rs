@@ -5,10 +5,6 @@
 
 use meridian_time::Span;
 
-use crate::Format;
-
-/// The first in which a write-off can say that it has lost nothing.
-pub const KEEPS_ALL_FORMAT: Format = 27;
 /// Terms within a generation may count microseconds since 1970, which fit until the year 2112.
 const TERM_BITS: u32 = 52;
 /// Terms stay below 2^62.
@@ -37,8 +33,6 @@ pub enum WriteOffOrder {
         survivors: Vec<u64>,
         /// The term and index of the last entry that any of them has applied, which the log must have.
         applied: (u64, u64),
-        /// The frozen logs prove that this one has every commit. From [`KEEPS_ALL_FORMAT`].
-        keeps_all: bool,
     },
 }
 

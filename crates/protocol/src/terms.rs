@@ -1,7 +1,6 @@
 //! What a gap between two of a group's Raft terms says about its log.
 
 use meridian_model::{first_term_of, generation_of};
-use meridian_time::Timestamp;
 
 /// Of terms and indexes. It leaves room to count on.
 pub const NUMBER_MAX: u64 = 1 << 62;
@@ -10,16 +9,6 @@ pub const NUMBER_MAX: u64 = 1 << 62;
 pub const TERMS_SKIPPED: u64 = 1 << 16;
 /// No skip begins further into its generation, so none can leave it.
 pub const SKIP_FROM_MAX: u64 = first_term_of(1) - (1 << 40);
-
-/// What the first entry of a generation says of the log that it continues.
-#[derive(Clone, Copy)]
-pub struct Kept {
-    /// Both generations have the same history up to this time.
-    pub agreed_until: Timestamp,
-    pub last_term: u64,
-    /// The write-off has proved that it gave up nothing.
-    pub has_every_commit: bool,
-}
 
 /// Whether the group may have given up committed entries between these terms. It skips terms whenever it does.
 pub fn may_have_lost_entries(from_term: u64, to_term: u64) -> bool {

@@ -123,16 +123,10 @@ fn send(
                 command,
                 survivors,
                 applied: (applied_term, applied_index),
-                keeps_all,
             } => {
                 request.command = command;
-                let install = write_off_request::Install {
-                    group,
-                    survivors,
-                    applied_term,
-                    applied_index,
-                    keeps_all,
-                };
+                let install =
+                    write_off_request::Install { group, survivors, applied_term, applied_index };
                 request.installs.push(install);
             }
         }

@@ -110,46 +110,18 @@ fn an_interrupted_write_off_whose_nodes_return_is_finished_without_accepting_any
     let mut cluster = Cluster::start();
     cluster.open(2, 100);
     cluster.pay(1, &[(1, -10), (2, 10)]);
-    write_off_with_no_loss(&mut cluster);
-    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
-}
-
-#[test]
-fn cursors_and_the_backups_series_outlast_a_write_off_that_is_proved_to_lose_nothing() {
-    let (mut cluster, place) = (Cluster::start(), tempfile::tempdir().unwrap());
-    let place = place.path().display();
-    cluster.open(2, 100);
-    cluster.pay(1, &[(1, -10), (2, 10)]);
-    cluster.run(&format!("backup --to {place}")).succeeds();
-    let feed = |cluster: &Cluster, after: &str| {
-        let line = format!("feed --json --timeout 2m --until now --after {after}");
-        crate::feed::lines(cluster.run(&line))
-    };
-    let watermark = feed(&cluster, "0").pop().unwrap();
-    write_off_with_no_loss(&mut cluster);
-
-    cluster.pay(2, &[(1, -5), (2, 5)]);
-    let rest = feed(&cluster, watermark["cursor"].as_str().unwrap());
-    assert_eq!(Vec::from_iter(rest.iter().filter_map(|it| it["id"].as_str())), ["2"]);
-    cluster.run(&format!("backup --to {place}")).succeeds();
-    let status = meridian(&format!("backup status --json --from {place}")).json();
-    assert_eq!(status["series"].as_array().unwrap().len(), 1);
-    meridian(&format!("backup verify --from {place}")).succeeds();
-}
-
-/// A first command is interrupted, and the nodes that it named return.
-fn write_off_with_no_loss(cluster: &mut Cluster) {
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.kill_process(name).unwrap());
     cluster.run("release --write-off node1,node2").fails(1, "add --accept-data-loss");
-    block_on(cluster.client.write_off(0, freeze(cluster, 1))).unwrap();
-    await_freeze(cluster, 1);
+    block_on(cluster.client.write_off(0, freeze(&cluster, 1))).unwrap();
+    await_freeze(&cluster, 1);
 
     ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.start(name).unwrap());
     eventually("all answer", || cluster.surveyor().survey().nodes.iter().all(Result::is_ok));
     cluster.run("status").fails(1, "a write-off has frozen");
     assert!(cluster.run("release --write-off").succeeds().contains("groups lose nothing:"));
     cluster.fleet.wait_for(Goal::Whole).unwrap();
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
 #[test]

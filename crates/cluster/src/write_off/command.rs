@@ -99,12 +99,12 @@ impl Command {
         }
         let (next, step) = match self.phase {
             _ if self.plan.groups.is_empty() => return Step::Done,
-            Phase::Installing => return self.install(file, answers),
+            Phase::Installing => return self.install(answers),
             _ if is_any_waiting => return Step::Wait,
             Phase::Planned => self.freeze_below(file, u32::MAX),
             Phase::Freezing { down_to } => self.freeze_below(file, down_to),
             Phase::Fencing if elapsed - self.phase_began < LEASE_WAIT => return Step::Wait,
-            Phase::Fencing => (Phase::Installing, self.install(file, answers)),
+            Phase::Fencing => (Phase::Installing, self.install(answers)),
         };
         (self.phase, self.phase_began) = (next, elapsed);
         step
@@ -224,11 +224,10 @@ impl Command {
     }
 
     /// A frozen log does not change, so a replica that has refused will always refuse. Only then is another asked.
-    fn install(&mut self, file: &ClusterFile, answers: &Answers) -> Step {
+    fn install(&mut self, answers: &Answers) -> Step {
         let mut orders = vec![];
         for (&group, plan) in &self.plan.groups {
-            let frozen =
-                Vec::from_iter(answers.of(group).iter().filter(|it| self.has_frozen(it)).cloned());
+            let frozen = Vec::from_iter(answers.of(group).iter().filter(|it| self.has_frozen(it)));
             let has_refused = |it: &Replica| it.freeze.is_some_and(|it| it.lacks_a_commit);
             let is_due = self
                 .sources
@@ -240,11 +239,7 @@ impl Command {
             if let Some(best) = best.filter(|_| is_due && frozen.len() == plan.survivors.len()) {
                 let applied = frozen.iter().map(|it| it.applied).fold(best.applied, Ord::max);
                 let survivors = frozen.iter().map(|it| it.id).collect();
-                let keeps_all = plan.loss == Loss::Nothing
-                    && !frozen.iter().any(has_refused)
-                    && self.plan.keeps_all(file, answers, group, &frozen);
-                let order =
-                    WriteOffOrder::Install { command: self.id, survivors, applied, keeps_all };
+                let order = WriteOffOrder::Install { command: self.id, survivors, applied };
                 orders.push((best.node, group, order));
             }
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::{GENERATION_MAX, GroupId, KEEPS_ALL_FORMAT, NodeId, generation_of};
+use meridian_model::{GENERATION_MAX, GroupId, NodeId, generation_of};
 
 use super::{Answers, Fence, Replica};
 use crate::ClusterFile;
@@ -150,26 +150,6 @@ impl Plan {
         self.groups.values().map(|it| it.loss).max().unwrap_or(Loss::Nothing)
     }
 
-    /// Whether the group may go on from the best of these logs as after an election, and log no loss.
-    pub(super) fn keeps_all(
-        &self,
-        file: &ClusterFile,
-        answers: &Answers,
-        group: GroupId,
-        frozen: &[Replica],
-    ) -> bool {
-        let Some(best) = frozen.iter().max_by_key(|it| (it.log, it.applied)) else { return false };
-        // Its only voter may be here on an old disk, which frozen peers have backed.
-        let is_later = |it: &Fence| {
-            it.generation > generation_of(best.log.0) && it.generation != self.generation
-        };
-        // A sole voter may have skipped terms for a loss that its log does not show yet.
-        best.voters.len() > 1
-            && !fences_of(file, group).any(is_later)
-            && loss_of(file, answers, group, frozen) == Loss::Nothing
-            && file.format() >= KEEPS_ALL_FORMAT
-    }
-
     /// The nodes that have a surviving replica.
     pub fn survivors(&self) -> BTreeSet<NodeId> {
         self.groups.values().flat_map(|it| &it.survivors).map(|it| it.node).collect()
@@ -239,27 +219,15 @@ pub(super) fn loss_of(
 }
 
 #[test]
-fn logs_keep_all_only_with_a_majority_of_intact_voters_and_no_other_fence() {
-    let mut file = crate::LocalLayout::default().found(".".as_ref(), 1000);
-    let voter = |node| Replica {
-        node,
-        log: (2, 9),
-        voters: vec![0, 1, 2],
-        is_intact: true,
-        ..Replica::default()
-    };
+fn only_more_than_half_of_the_voters_are_said_to_lose_nothing() {
+    let file = crate::LocalLayout::default().found(".".as_ref(), 1000);
     let answers = Answers { epochs: vec![Some(0); 3], replicas: BTreeMap::new() };
-    let plan = Plan { lost: vec![], generation: 2, groups: BTreeMap::new() };
-    let fence = |generation| Fence { epoch: 0, generation, nodes: vec![], groups: vec![0] };
-    file.write_offs.push(fence(2));
-    let keeps_all = |frozen: &[Replica]| plan.keeps_all(&file, &answers, 0, frozen);
-    assert!(keeps_all(&[voter(0), voter(1)]));
-    assert!(!keeps_all(&[voter(0)]));
-    let one_of_two = [Replica { voters: vec![0, 1], ..voter(0) }];
-    assert!(!keeps_all(&one_of_two));
-    assert_eq!(loss_of(&file, &answers, 0, &one_of_two), Loss::IfItRanElsewhere);
-    assert!(!keeps_all(&[voter(0), Replica { is_intact: false, ..voter(1) }]));
-    assert!(!keeps_all(&[Replica { voters: vec![0], ..voter(0) }]));
-    file.write_offs.push(fence(1));
-    assert!(!plan.keeps_all(&file, &answers, 0, &[0, 1, 2].map(voter)));
+    let loss = |up: NodeId, voters: NodeId| {
+        let voters = Vec::from_iter(0..voters);
+        let voter =
+            |node| Replica { node, voters: voters.clone(), is_intact: true, ..Replica::default() };
+        loss_of(&file, &answers, 0, &Vec::from_iter((0..up).map(voter)))
+    };
+    let losses = [loss(2, 3), loss(1, 2), loss(1, 3)];
+    assert_eq!(losses, [Loss::Nothing, Loss::IfItRanElsewhere, Loss::Unreplicated]);
 }

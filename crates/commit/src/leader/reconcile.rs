@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use meridian_links::Sent;
 use meridian_model::{GroupId, Identity, Position, Transfer};
 use meridian_protocol::ports::Book;
+use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing, SHARED_FORMAT};
 
 use super::agreement::PATIENCE;
@@ -37,8 +38,10 @@ pub struct Lists {
 impl Leadership {
     /// Whether it follows a write-off that the ledger has yet to hear of. A lone group has nobody to ask.
     #[inline]
-    pub fn has_unlogged_loss<B: Book>(&self, ledger: &Ledger<B>) -> bool {
-        ledger.has_unlogged_skip_to(self.unskipped_term) && ledger.sharding.groups > 1
+    pub fn has_unlogged_loss<B>(&self, ledger: &Ledger<B>) -> bool {
+        // A tenure logs its loss before any attempt. Without this, ordinary elections would add up to a skip.
+        let logged = ledger.state.agreement.term.max(ledger.state.next_serial.term);
+        may_have_lost_entries(logged, self.unskipped_term) && ledger.sharding.groups > 1
     }
 }
 

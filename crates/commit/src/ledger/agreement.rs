@@ -14,7 +14,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::feed::Loss;
 use meridian_model::{Draw, GroupId, Identity, Position, WalletId};
 use meridian_protocol::ports::{Book, Decision, Disagreement, Reconciling, Serial, Slot};
-use meridian_protocol::terms::{Kept, may_have_lost_entries};
 use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -232,26 +231,8 @@ impl<'a> Summing<'a> {
 }
 
 impl<B: Book> Ledger<B> {
-    /// Whether the group may have given up entries before this term, and has not logged that.
-    #[inline]
-    pub(crate) fn has_unlogged_skip_to(&self, term: u64) -> bool {
-        // A tenure logs its loss before any attempt. Without this, ordinary elections would add up to a skip.
-        may_have_lost_entries(self.state.agreement.term.max(self.state.next_serial.term), term)
-    }
-
-    /// For the entry of a write-off. One that has lost nothing counts as a restart, unless that would hide
-    /// an earlier loss which the group has yet to deal with.
-    pub fn begin_generation(&mut self, kept: Kept, term: u64) {
-        let has_earlier_loss =
-            self.has_unlogged_skip_to(kept.last_term) || self.state.agreement.must_skip_terms;
-        match kept.has_every_commit && !has_earlier_loss {
-            true => self.apply_agreement(AgreementRecord::Restarted { term }),
-            false => self.note_loss(kept.agreed_until, term),
-        }
-    }
-
     /// The group's history above `after` may have changed. Every replica must note that at the same entry.
-    fn note_loss(&mut self, after: Timestamp, term: u64) {
+    pub fn note_loss(&mut self, after: Timestamp, term: u64) {
         let (group, agreement) = (self.group, &mut self.state.agreement);
         agreement.losses.push(Loss { after, group, term });
         let peers = (0..self.sharding.groups).filter(|&peer| peer != group);

@@ -84,8 +84,8 @@ impl<B: Book> Group<B> {
             return;
         };
         for entry in self.replica.applied_after(*applied) {
-            if let Some(kept) = replica::history_kept_by(&entry) {
-                ledger.begin_generation(kept, entry.term);
+            if let Some(after) = replica::history_kept_by(&entry) {
+                ledger.note_loss(after, entry.term);
             } else if entry.entry_type == EntryType::EntryNormal
                 && !entry.data.is_empty()
                 && ledger.flaw().is_none()

@@ -437,8 +437,8 @@ impl<B: Book> Group<B> {
                             vote_for_leader(&mut self.ledger, lane.for_leader(), first);
                         }
                     }
-                } else if let Some(kept) = replica::history_kept_by(&entry) {
-                    self.ledger.begin_generation(kept, entry.term);
+                } else if let Some(after) = replica::history_kept_by(&entry) {
+                    self.ledger.note_loss(after, entry.term);
                 }
             }
             self.replica.evict();

@@ -238,9 +238,7 @@ impl pb::admin_server::Admin for Admin {
                 return Err(Status::invalid_argument("there are more survivors than nodes"));
             }
             let (survivors, applied) = (it.survivors, (it.applied_term, it.applied_index));
-            let order =
-                WriteOffOrder::Install { command, survivors, applied, keeps_all: it.keeps_all };
-            orders.insert(it.group, order);
+            orders.insert(it.group, WriteOffOrder::Install { command, survivors, applied });
         }
         if let Some((group, _)) = orders.range(self.0.cluster.load().groups..).next() {
             return Err(Status::invalid_argument(format!("the cluster has no group {group}")));

@@ -89,7 +89,7 @@ impl Replica {
                 members.epoch = borsh::from_slice(&change.context).unwrap_or(members.epoch);
             }
             _ if (kind, replica) == BEGIN_GENERATION => {
-                if let Some(generation) = NewGeneration::decode(&change.context) {
+                if let Ok(generation) = borsh::from_slice::<NewGeneration>(&change.context) {
                     generation.apply_to(members);
                 }
             }

@@ -8,10 +8,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
-    Freeze, GENERATION_MAX, KEEPS_ALL_FORMAT, LEASE_WAIT, NodeId, WriteOffOrder, first_term_of,
-    generation_of,
+    Freeze, GENERATION_MAX, LEASE_WAIT, NodeId, WriteOffOrder, first_term_of, generation_of,
 };
-use meridian_protocol::terms::{Kept, is_a_skip};
+use meridian_protocol::terms::is_a_skip;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Cutoff, LogEnd, Members, ReplicaId, ReplicaMessage, Report};
 use meridian_time::Timestamp;
@@ -36,35 +35,17 @@ pub(super) struct NewGeneration {
     cutoff: Cutoff,
     /// The source's safe time by what it knew to be committed. The rest of its log may be a deposed leader's.
     agreed_until: Timestamp,
-    /// If so, [`KEEPS_ALL`] follows the other fields.
-    #[borsh(skip)]
-    keeps_all: bool,
 }
 
-const KEEPS_ALL: &[u8] = &[1];
-
-/// If the entry begins a generation: how much that has of the last one's history.
-pub fn history_kept_by(entry: &Entry) -> Option<Kept> {
+/// If the entry begins a generation: the time up to which that has the same history as the last.
+pub fn history_kept_by(entry: &Entry) -> Option<Timestamp> {
     let change = (entry.entry_type == EntryType::EntryConfChange).then(|| change_in(entry))?;
-    let NewGeneration { agreed_until, cutoff, keeps_all, .. } =
-        NewGeneration::decode(&change.context)?;
-    let kept = Kept { agreed_until, last_term: cutoff.kept.term, has_every_commit: keeps_all };
-    ((change.change_type, ReplicaId(change.node_id)) == BEGIN_GENERATION).then_some(kept)
+    let generation = borsh::from_slice::<NewGeneration>(&change.context).ok()?;
+    ((change.change_type, ReplicaId(change.node_id)) == BEGIN_GENERATION)
+        .then_some(generation.agreed_until)
 }
 
 impl NewGeneration {
-    fn encode(&self) -> Vec<u8> {
-        let mut context = borsh::to_vec(self).expect("it encodes");
-        context.extend(if self.keeps_all { KEEPS_ALL } else { &[] });
-        context
-    }
-
-    pub(super) fn decode(mut context: &[u8]) -> Option<Self> {
-        let generation = Self::deserialize(&mut context).ok()?;
-        let keeps_all = context == KEEPS_ALL;
-        (keeps_all || context.is_empty()).then_some(Self { keeps_all, ..generation })
-    }
-
     /// If most voters survive, the members stay, and one that returns needs no new copy.
     pub(super) fn apply_to(self, members: &mut Members) {
         let Self { source, survivors, cutoff, .. } = self;
@@ -155,13 +136,12 @@ impl Replica {
                     lane.turn.note(self.group, self.term(), "frozen by an operator's write-off");
                 }
             }
-            WriteOffOrder::Install { command, survivors, applied: (term, index), keeps_all } => {
+            WriteOffOrder::Install { command, survivors, applied: (term, index) } => {
                 if self.saved_freeze() != Some(Freeze { command, lacks_a_commit: false }) {
                     return;
                 }
                 if index <= self.applied.index || self.raft.raft.raft_log.match_term(index, term) {
-                    let survivors = survivors.into_iter().map(ReplicaId).collect();
-                    self.install(lane, survivors, safe_time, keeps_all);
+                    self.install(lane, survivors.into_iter().map(ReplicaId).collect(), safe_time);
                 } else {
                     self.freeze = Some(Freeze { command, lacks_a_commit: true });
                 }
@@ -169,13 +149,7 @@ impl Replica {
         }
     }
 
-    fn install(
-        &mut self,
-        lane: &mut Context,
-        survivors: Vec<ReplicaId>,
-        agreed_until: Timestamp,
-        keeps_all: bool,
-    ) {
+    fn install(&mut self, lane: &mut Context, survivors: Vec<ReplicaId>, agreed_until: Timestamp) {
         self.skip_past(lane, self.term());
         let (kept, term) = (self.log_end(), self.term());
         let generation = NewGeneration {
@@ -183,11 +157,10 @@ impl Replica {
             survivors,
             cutoff: Cutoff { kept, term },
             agreed_until,
-            keeps_all: keeps_all && lane.turn.config.topology.format >= KEEPS_ALL_FORMAT,
         };
         let change = ConfChange {
             change_type: BEGIN_GENERATION.0,
-            context: generation.encode().into(),
+            context: borsh::to_vec(&generation).expect("it encodes").into(),
             ..ConfChange::default()
         };
         let (entry_type, index) = (EntryType::EntryConfChange, kept.index + 1);

@@ -1,4 +1,4 @@
-//! A write-off that its losers never hear of, and what the feed says of one.
+//! A write-off that its losers never hear of, and one that keeps entries which were never committed.
 
 use meridian_engine::Role;
 use meridian_model::feed::GroupEvents;
@@ -79,60 +79,21 @@ fn the_feed_dates_a_loss_before_an_entry_that_only_the_write_off_has_committed()
     Ok(())
 }
 
-/// Returns whether group 0 has logged a loss, once it takes payments again.
-fn has_lost_history(mut story: Story, lost: &[NodeId]) -> Result<bool, Violation> {
-    let [a, ..] = story.nodes::<3>();
-    lost.iter().for_each(|&node| story.start(node));
-    story.wait(secs(20))?;
-    assert!(story.pay_from(a, (3, 1), secs(5))?);
-    let now = story.world.now();
-    let has_lost = !feed_until(&mut story, a, now)?.losses.is_empty();
-    story.end(&[]).map(|()| has_lost)
-}
-
-fn write_off_all(story: &mut Story, lost: &[NodeId]) -> Ending {
-    let before = story.installs();
-    story.wait(secs(7))?;
-    story.then(Fault::WriteOff { groups: vec![], lost: lost.to_vec() });
-    assert!(story.wait_until(secs(5), |it| it.installs() > before)?, "{:?}", story.refusal());
-    story.wait(secs(1))
-}
-
-/// C is dropped before B dies, so A has every commit, unless it has run on another host. Only B would know.
+/// All are intact, but so they would seem if they had run on other hosts meanwhile.
 #[test]
-fn a_write_off_that_leaves_one_of_two_voters_refuses_cursors() -> Ending {
+fn a_write_off_that_is_said_to_lose_nothing_logs_a_loss_all_the_same() -> Ending {
     let mut story = Story::begin_in(Shape::default(), Options::default())?;
     let [a, b, c] = story.nodes();
-    story.kill_all(&[c]);
-    story.wait(secs(30))?;
-    assert!(story.pay(a, 2, secs(2))?);
-    story.kill_all(&[b]);
-    write_off_all(&mut story, &[b, c])?;
-    assert!(has_lost_history(story, &[b, c])?, "a cursor from a lost history would be taken");
-    Ok(())
-}
-
-/// A first command freezes A and is interrupted. B and C return with every commit, but not provably after a reboot.
-#[test]
-fn only_a_write_off_that_is_proved_to_lose_nothing_leaves_cursors_good() -> Ending {
-    for groups in [1, 2] {
-        for (is_upgrading, reboots) in [(false, false), (true, false), (false, true)] {
-            let shape = Shape { groups, is_upgrading, ..Shape::default() };
-            let mut story = Story::begin_in(shape, Options::default())?;
-            let [a, b, c] = story.nodes();
-            assert!(story.pay(a, 2, secs(2))?);
-            story.wait(secs(1))?;
-            match reboots {
-                true => [b, c].into_iter().for_each(|node| story.stop(node)),
-                false => story.kill_all(&[b, c]),
-            }
-            story.wait(secs(7))?;
-            story.then(Fault::WriteOff { groups: vec![], lost: vec![b, c] });
-            story.then(Fault::InterruptWriteOffs);
-            [b, c].into_iter().for_each(|node| story.start(node));
-            write_off_all(&mut story, &[])?;
-            assert_eq!(has_lost_history(story, &[])?, is_upgrading || reboots, "{groups}");
-        }
-    }
-    Ok(())
+    story.kill_all(&[b, c]);
+    story.wait(secs(7))?;
+    story.then(Fault::WriteOff { groups: vec![], lost: vec![b, c] });
+    story.then(Fault::InterruptWriteOffs);
+    [b, c].into_iter().for_each(|node| story.start(node));
+    story.wait(secs(7))?;
+    story.then(Fault::WriteOff { groups: vec![], lost: vec![] });
+    story.wait(secs(25))?;
+    assert!(story.pay_from(a, (3, 1), secs(5))?);
+    let now = story.world.now();
+    assert!(!feed_until(&mut story, a, now)?.losses.is_empty(), "a lost cursor would be taken");
+    story.end(&[])
 }

@@ -21,7 +21,7 @@ impl Scene {
         let applied = (applied.term, applied.index);
         self.replica.take_order(
             &mut self.lane.for_replica(),
-            WriteOffOrder::Install { command, survivors, applied, keeps_all: false },
+            WriteOffOrder::Install { command, survivors, applied },
             Timestamp::ZERO,
         );
         self.sent();
