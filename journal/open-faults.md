@@ -9,18 +9,17 @@ None of these has been tried.
 - A successor that has lost its disk [is not waited for](bugs/drained-tellers.md#what-is-left) while a file from before its time is open.
 - A leader that misses a breach takes transfers until a follower has applied it.
 - A frozen machine may bear out one that [hears only its region's late masters](bugs/lone-machine-with-late-masters.md), while its neighbour has followed the rest.
-- A node announces an epoch a moment before it can hand out that file. A peer that asks just then takes it as a witness without its revocations, until it next compares files.
-- A backup's lost `.twin` object is neither written again nor reported.
 
 ## Could stop or slow something
 - 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.
 - In one of 288 seeds in which a node kept losing archived objects amid other faults, a refund never ended. It was not traced.
-- A voter that alone cannot reach the archive's store keeps the lead, so resends of archived transfers wait.
+- Before `upgrade finalize`, a voter that alone cannot reach the archive's store [keeps the lead](bugs/leader-without-the-store.md). After it, `status` can call that node whole for a minute.
 - Groups were twice held for over 80 s after a dead node was replaced and a process restarted, amid a holdover and a small step. It was not traced, and 79 runs of a later commit did not show it.
 - After an epoch is made by hand on one node only, another that restarts stayed out for over 20 s, and blamed its clock.
 - Recovery from a reference's wrong clock twice [took over 30 s](long-runs-of-faults.md). [The likely cause](bugs/masters-widened-with-a-drift.md) is mended, but those runs were not repeated.
 - Among three machines, a lane [still waits for its masters](bugs/left-behind-and-borne-out.md) after a restart beside a dead node, if one answer is lost or the restarted node has fewer lanes.
 - A voter that was dropped while a cluster file cannot spread may stay out.
+- A client behind a load balancer may keep its connection to a revoked node. A long audit earns no more time after four failed tries.
 - `chaos --seed 31` missed 442 requests, and one run of the archive 226,558 on an overloaded host. Transfers once waited 9 s beside a damaged archive, and a read got no answer as disks filled. None was traced.
 - With thousands of currencies, audits that wait [keep the totals of their scans](bugs/one-line-for-all-audits.md), which count against no limit. A lane also adds up a page in time that grows with the square of its currencies.
 - Checking a cluster file takes time in proportion to its nodes times its pins. A long file is hashed for each `Status` and `GetClusterFile`, on a thread that may carry payments.
@@ -34,6 +33,7 @@ None of these has been tried.
 
 ## Could mislead an operator
 - The console says "All is well" with one of three references dead, since it does not ask them.
+- `backup status` ignores a series' `.end` until the next series is complete.
 
 ## Tried again, and not seen
 | what was reported | what was tried |

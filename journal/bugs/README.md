@@ -62,6 +62,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [reads-of-the-archive-held-others-up](reads-of-the-archive-held-others-up.md): reads waited for a lost object, and kept other reads out.
 - [moves-waited-for-the-store](moves-waited-for-the-store.md): a move waited for the archive's store.
 - [replica-given-up-for-an-object](replica-given-up-for-an-object.md): a replica gave up its vote for one bad object.
+- [leader-without-the-store](leader-without-the-store.md): a node that alone could not reach the archive's store kept the lead.
 
 ## Backups, restores and cursors
 - [audit-shortened-a-series](audit-shortened-a-series.md): a write-off during an audit cut a minute off the backup.
@@ -87,6 +88,11 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [old-series](old-series.md): an older series of a backup lost instants that were sound.
 - [small-objects-of-a-backup](small-objects-of-a-backup.md): a backup did not outlast the loss of its small objects, and four smaller faults.
 - [up-after-a-killed-restore](up-after-a-killed-restore.md): `up` founded an empty ledger in the folder of a killed restore.
+- [backup-age-after-a-rise](backup-age-after-a-rise.md): `--max-age` passed a dead backup after an offset rose.
+- [lost-twins](lost-twins.md): a small object's lost copy was neither reported nor written again.
+- [mixed-series-of-an-old-writer](mixed-series-of-an-old-writer.md) †: a series that mixed two histories was restored.
+- [verify-passed-a-shortened-series](verify-passed-a-shortened-series.md): `verify` passed an older series that had lost its end.
+- [hosts-restored-different-times](hosts-restored-different-times.md) †: hosts that had restored different times formed one cluster.
 
 ## The references, and one machine's clock
 For the rules as they stand, see [clock.md](../../docs/clock.md#the-references).
@@ -313,6 +319,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [read-only-beside-a-stopped-group](read-only-beside-a-stopped-group.md): a written-off group stays read-only beside a stopped one.
 - [draw-lost-in-two-groups](draw-lost-in-two-groups.md) †: a refund that two groups have lost does not count.
 - [statement-lost-references](statement-lost-references.md): a statement dropped the reference of a transfer that its payee had lost.
+- [harmless-write-offs](harmless-write-offs.md) †: a write-off that was known to lose nothing ended every feed.
 
 ## Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
@@ -329,6 +336,8 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [unreadable-vote](unreadable-vote.md): one odd vote could block every later change.
 - [change-too-long-to-pass-on](change-too-long-to-pass-on.md): a short change could make a cluster file of any length.
 - [full-voter-got-no-stand-in](full-voter-got-no-stand-in.md) †: a voter with a full disk got no stand-in.
+- [lost-disk-beside-a-drop](lost-disk-beside-a-drop.md): a disk that was lost during another voter's drop stopped the group for good.
+- [no-node-left-to-call](no-node-left-to-call.md) †: a drain left new clients no node to call.
 
 ## Commands that misled or refused
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.
@@ -366,6 +375,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [finalize-beside-a-hung-disk](finalize-beside-a-hung-disk.md): `upgrade finalize` shut out a node whose disk hung.
 - [import-two-currencies](import-two-currencies.md): `import` paid a row in another currency than its column named.
 - [small-faults-of-commands](small-faults-of-commands.md): four small faults of commands and documents.
+- [console-beside-a-retired-node](console-beside-a-retired-node.md): consoles raised false alarms beside a drained node.
 
 ## Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -467,6 +477,8 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [python-forks-and-exits](python-forks-and-exits.md): the Python client hung at a program's end and after forks.
 - [slow-backlog](slow-backlog.md): a backlog drained slowly once the load had stopped.
 - [wide-lookups](wide-lookups.md): lookups of wide operations stopped other payers.
+- [exports-stayed-on-a-cut-off-node](exports-stayed-on-a-cut-off-node.md) †: a journal failed on a drained or cut-off node, beside healthy ones.
+- [single-calls-asked-for-no-members](single-calls-asked-for-no-members.md): Rust's single calls kept to an old cluster file.
 
 ## Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
