@@ -8,6 +8,7 @@ None of these has been tried.
 
 - A successor that has lost its disk [is not waited for](bugs/drained-tellers.md#what-is-left) while a file from before its time is open.
 - A leader that misses a breach takes transfers until a follower has applied it.
+- `restore --name` passes over a `.end` note that appears after `init --from`.
 - A frozen machine may bear out one that [hears only its region's late masters](bugs/lone-machine-with-late-masters.md), while its neighbour has followed the rest.
 
 ## Could stop or slow something
@@ -34,6 +35,7 @@ None of these has been tried.
 ## Could mislead an operator
 - The console says "All is well" with one of three references dead, since it does not ask them.
 - `backup status` ignores a series' `.end` until the next series is complete.
+- `status` blames the network and the clocks if hosts have restored different times. `audit --transfers` asks for a correcting transfer even for a late leg whose money is right.
 
 ## Tried again, and not seen
 | what was reported | what was tried |

@@ -338,6 +338,8 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [full-voter-got-no-stand-in](full-voter-got-no-stand-in.md) †: a voter with a full disk got no stand-in.
 - [lost-disk-beside-a-drop](lost-disk-beside-a-drop.md): a disk that was lost during another voter's drop stopped the group for good.
 - [no-node-left-to-call](no-node-left-to-call.md) †: a drain left new clients no node to call.
+- [drain-before-successors-listen](drain-before-successors-listen.md): a drain was refused while its successors were starting.
+- [two-drains-at-once](two-drains-at-once.md): two drains at once both passed their checks.
 
 ## Commands that misled or refused
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.
