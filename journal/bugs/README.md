@@ -498,3 +498,4 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [check-and-a-deposed-leader](check-and-a-deposed-leader.md) †: the check of write-offs objected to a deposed leader.
 - [chaos-struck-during-a-drop](chaos-struck-during-a-drop.md): `chaos` killed one of two voters.
 - [chaos-passed-with-misses](chaos-passed-with-misses.md): `chaos` passed although requests were missed.
+- [line-behind-a-wide-interval](line-behind-a-wide-interval.md): the simulator took a reference for right while its line was wrong.
