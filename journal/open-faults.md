@@ -15,7 +15,7 @@ None of these has been tried.
 ## Could stop or slow something
 - 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.
 - In one of 288 seeds in which a node kept losing archived objects amid other faults, a refund never ended. It was not traced.
-- Before `upgrade finalize`, a voter that alone cannot reach the archive's store [keeps the lead](bugs/leader-without-the-store.md). After it, `status` can call that node whole for a minute.
+- `status` can call a node whole for a minute after [it has lost the archive's store](bugs/leader-without-the-store.md).
 - Groups were twice held for over 80 s after a dead node was replaced and a process restarted, amid a holdover and a small step. It was not traced, and 79 runs of a later commit did not show it.
 - After an epoch is made by hand on one node only, another that restarts stayed out for over 20 s, and blamed its clock.
 - Recovery from a reference's wrong clock twice [took over 30 s](long-runs-of-faults.md). [The likely cause](bugs/masters-widened-with-a-drift.md) is mended, but those runs were not repeated.

@@ -62,7 +62,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [reads-of-the-archive-held-others-up](reads-of-the-archive-held-others-up.md): reads waited for a lost object, and kept other reads out.
 - [moves-waited-for-the-store](moves-waited-for-the-store.md): a move waited for the archive's store.
 - [replica-given-up-for-an-object](replica-given-up-for-an-object.md): a replica gave up its vote for one bad object.
-- [leader-without-the-store](leader-without-the-store.md): a node that alone could not reach the archive's store kept the lead.
+- [leader-without-the-store](leader-without-the-store.md) †: a node that alone could not reach the archive's store kept the lead.
 
 ## Backups, restores and cursors
 - [audit-shortened-a-series](audit-shortened-a-series.md): a write-off during an audit cut a minute off the backup.
@@ -336,7 +336,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [unreadable-vote](unreadable-vote.md): one odd vote could block every later change.
 - [change-too-long-to-pass-on](change-too-long-to-pass-on.md): a short change could make a cluster file of any length.
 - [full-voter-got-no-stand-in](full-voter-got-no-stand-in.md) †: a voter with a full disk got no stand-in.
-- [lost-disk-beside-a-drop](lost-disk-beside-a-drop.md): a disk that was lost during another voter's drop stopped the group for good.
+- [lost-disk-beside-a-drop](lost-disk-beside-a-drop.md) †: a disk that was lost during another voter's drop stopped the group for good.
 - [no-node-left-to-call](no-node-left-to-call.md) †: a drain left new clients no node to call.
 - [drain-before-successors-listen](drain-before-successors-listen.md): a drain was refused while its successors were starting.
 - [two-drains-at-once](two-drains-at-once.md): two drains at once both passed their checks.
