@@ -8,6 +8,8 @@ None of these has been tried.
 
 - A successor that has lost its disk [is not waited for](bugs/drained-tellers.md#what-is-left) while a file from before its time is open.
 - A leader that misses a breach takes transfers until a follower has applied it.
+- A late note may still [count twice](bugs/late-draw-counted-twice.md), and cause a wrong decline, if two draws share its timestamp or a second write-off comes early.
+- A capture that two write-offs take from both its groups [may be made again](bugs/voided-hold-came-back.md) after its hold's void.
 - An active reference whose counter drifted while a standby was down can [narrow to its wrong line](bugs/line-behind-a-wide-interval.md) long afterwards. With the third out of reach, that standby may follow it.
 - `restore --name` passes over a `.end` note that appears after `init --from`.
 - A frozen machine may bear out one that [hears only its region's late masters](bugs/lone-machine-with-late-masters.md), while its neighbour has followed the rest.

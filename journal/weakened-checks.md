@@ -60,4 +60,3 @@ Each test that is called restored or tightened was run. The other verdicts come 
 | `a_transfer_posted_twice…` | It failed once, as parity caught the changed balance before the digests did. Taking either message was looser. **Restored:** the test now keeps the parity right. On a busy host its load can end before the change is made. |
 | The oracle of the references, [after seed 341011664](bugs/line-behind-a-wide-interval.md) | Looser for one process: a reference whose counter drifted is still wrong while another rules out its line, as the promises allow one to be. Stricter in that it must come right by the next recovery. No master or node gains an excuse. |
 | The audit's rule for "half applied" | It failed falsely on a journalled transfer that lacks legs, which the runbook calls half applied. It now takes that answer too, and still refuses it for a whole transfer. |
-| `only_a_write_off_that_is_proved…` | Its scene of one voter of two asserted [a wrong verdict](bugs/harmless-write-offs.md#a-wrong-answer-that-this-fix-caused). That scene now asserts the opposite, and this test has a majority. |

@@ -319,7 +319,9 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [read-only-beside-a-stopped-group](read-only-beside-a-stopped-group.md): a written-off group stays read-only beside a stopped one.
 - [draw-lost-in-two-groups](draw-lost-in-two-groups.md) †: a refund that two groups have lost does not count.
 - [statement-lost-references](statement-lost-references.md): a statement dropped the reference of a transfer that its payee had lost.
-- [harmless-write-offs](harmless-write-offs.md) †: a write-off that was known to lose nothing ended every feed.
+- [harmless-write-offs](harmless-write-offs.md) †: a write-off that loses nothing ends every feed. Its fix was undone.
+- [late-draw-counted-twice](late-draw-counted-twice.md) †: a refund whose leg was posted late counted twice.
+- [voided-hold-came-back](voided-hold-came-back.md) †: a lost hold came back after its void, and was captured.
 
 ## Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
