@@ -9,7 +9,7 @@ None of these has been tried.
 - A successor that has lost its disk [is not waited for](bugs/drained-tellers.md#what-is-left) while a file from before its time is open.
 - A leader that misses a breach takes transfers until a follower has applied it.
 - A late note may still [count twice](bugs/late-draw-counted-twice.md), and cause a wrong decline, if two draws share its timestamp or a second write-off comes early.
-- A capture that two write-offs take from both its groups [may be made again](bugs/voided-hold-came-back.md) after its hold's void.
+- After two write-offs, what was still reserved for a voided hold [may be captured](bugs/voided-hold-came-back.md).
 - An active reference whose counter drifted while a standby was down can [narrow to its wrong line](bugs/line-behind-a-wide-interval.md) long afterwards. With the third out of reach, that standby may follow it.
 - `restore --name` passes over a `.end` note that appears after `init --from`.
 - A frozen machine may bear out one that [hears only its region's late masters](bugs/lone-machine-with-late-masters.md), while its neighbour has followed the rest.
@@ -24,6 +24,7 @@ None of these has been tried.
 - Among three machines, a lane [still waits for its masters](bugs/left-behind-and-borne-out.md) after a restart beside a dead node, if one answer is lost or the restarted node has fewer lanes.
 - A voter that was dropped while a cluster file cannot spread may stay out.
 - A client behind a load balancer may keep its connection to a revoked node. A long audit earns no more time after four failed tries.
+- A paused successor may make `drain` wait two minutes, whatever its timeout.
 - `chaos --seed 31` missed 442 requests, and one run of the archive 226,558 on an overloaded host. Transfers once waited 9 s beside a damaged archive, and a read got no answer as disks filled. None was traced.
 - With thousands of currencies, audits that wait [keep the totals of their scans](bugs/one-line-for-all-audits.md), which count against no limit. A lane also adds up a page in time that grows with the square of its currencies.
 - Checking a cluster file takes time in proportion to its nodes times its pins. A long file is hashed for each `Status` and `GetClusterFile`, on a thread that may carry payments.
