@@ -1,8 +1,9 @@
 //! A node's host stands still, and the node is started elsewhere on a copy of its folder. Later the old host wakes.
 //! Nothing was put back there, so it gets no signal.
 
+use meridian_cluster::write_off;
 use meridian_model::NodeId;
-use meridian_sim::{Check, Fault, Loss, Violation};
+use meridian_sim::{Check, Fault, Loss, Shape, Violation};
 use meridian_time::Span;
 
 use crate::scene::*;
@@ -63,4 +64,36 @@ fn a_release_or_a_write_off_on_a_moved_folder_would_let_its_old_host_form_a_seco
         assert!(matches!(objection.check, Check::OneLeader | Check::OneLog), "{objection:?}");
     }
     Ok(())
+}
+
+/// Two voters move at once and go back, so neither has heard of the other's move. Only the third had, and it is lost.
+#[test]
+#[should_panic(expected = "it is said to lose nothing")]
+fn known_bug_a_write_off_calls_voters_intact_that_are_back_on_their_old_hosts() {
+    let mut story = begin(Shape { signals_restores: false, ..cluster(3) }).unwrap();
+    let [lost, moved @ ..] = story.nodes::<3>();
+    story.kill_all(&moved);
+    for node in moved {
+        story.then(Fault::BackUp { node });
+        story.start(node);
+        // Its new host has no mark.
+        story.restart(node, Loss::Unsynced);
+    }
+    story.wait(secs(15)).unwrap();
+    assert!(story.pay(lost, 2, secs(3)).unwrap());
+
+    story.stop(lost);
+    for node in moved {
+        story.then(Fault::Crash { node, loss: Loss::SinceBackup, length: Span::MAX });
+        story.then(Fault::RestoreMemory { node });
+    }
+    moved.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(10)).unwrap();
+    let ending = story.write_off(&[lost]);
+    let loss = story.world.last_write_off().unwrap().as_ref().unwrap().plan.loss();
+    if loss == write_off::Loss::Nothing {
+        let objection = format!("{:?}", ending.unwrap_err());
+        assert!(objection.contains("it gives up the commits"), "{objection}");
+        panic!("it is said to lose nothing, but {objection}");
+    }
 }
