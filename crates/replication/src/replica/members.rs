@@ -160,22 +160,6 @@ impl Replica {
         }
     }
 
-    /// Nor can one of three whose log drops the voter that backs it, since that vote does not count.
-    /// A recovering voter gives no pre-vote, so an empty disk beside an old one elects nobody: see `models/refill.pml`.
-    pub(super) fn start_third_voter(&mut self, lane: &mut Context, backer: ReplicaId) {
-        let others = Vec::from_iter(self.electorate().filter(|&it| it != self.id && it != backer));
-        if let [third] = others[..]
-            && self.raft.raft.state == StateRole::PreCandidate
-            && self.pending_drop() == Some(backer)
-            && self
-                .answers
-                .recent(lane.turn.now)
-                .any(|it| it.node == third.node() && it.report.is_none())
-        {
-            self.tell(lane, third.node(), ReplicaMessage::Create(third));
-        }
-    }
-
     pub(super) fn is_caught_up(&self, lane: View, replica: ReplicaId) -> bool {
         let committed = self.raft.raft.raft_log.committed;
         // After a copy Raft probes, and in an idle group it never gets an entry to stop probing with.

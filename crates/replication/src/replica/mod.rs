@@ -370,9 +370,6 @@ impl Replica {
             self.state = State::Rejoined;
         }
         let from = ReplicaId(message.from);
-        if message.msg_type == MessageType::MsgRequestPreVoteResponse && !message.reject {
-            self.start_third_voter(lane, from);
-        }
         let mut copy_from = None;
         match message.msg_type {
             _ if self.is_recovering() => return None,

@@ -143,11 +143,8 @@ impl Replica {
     /// Not until the voters have had time to report, so that an ordinary start leaves the cluster in peace.
     pub(super) fn needs_census(&self, lane: View) -> bool {
         let is_due = |it| self.unreported(lane, it).is_empty() || self.has_long_lacked_leader(lane);
-        // A blank replica was started by a leader, unless it is one of two voters or is about to be.
-        let loses_a_voter =
-            || self.pending_changes().any(|it| self.known_members().voters.contains(&it));
         self.state.heard().is_some_and(is_due)
-            && (!self.is_blank() || self.is_one_of_two() || loses_a_voter())
+            && (!self.is_blank() || self.is_one_of_two())
             && self.may_all_be_old(lane)
             && lane.turn.keeps(Safeguard::AskWanted)
     }
