@@ -338,7 +338,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [unreadable-vote](unreadable-vote.md): one odd vote could block every later change.
 - [change-too-long-to-pass-on](change-too-long-to-pass-on.md): a short change could make a cluster file of any length.
 - [full-voter-got-no-stand-in](full-voter-got-no-stand-in.md) †: a voter with a full disk got no stand-in.
-- [lost-disk-beside-a-drop](lost-disk-beside-a-drop.md) †: a disk that was lost during another voter's drop stopped the group for good.
+- [lost-disk-beside-a-drop](lost-disk-beside-a-drop.md) †: a disk that is lost during another voter's drop stops the group. Two fixes were undone.
 - [no-node-left-to-call](no-node-left-to-call.md) †: a drain left new clients no node to call.
 - [drain-before-successors-listen](drain-before-successors-listen.md): a drain was refused while its successors were starting.
 - [two-drains-at-once](two-drains-at-once.md): two drains at once both passed their checks.

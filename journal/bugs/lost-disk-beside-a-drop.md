@@ -10,7 +10,10 @@
 A second tester cut A off with its drop, and B and C went on. Then B lost its disk, and C came back on an old one. A started B, was elected by it, and served its old ledger.
 Two bad disks of three are beyond the assumptions, but one was plainly empty, and the group used to stop. The model had not allowed the second.
 
-**It is open,** since that fix was undone. A second was written, in which A starts B only on C's pre-vote, which a recovering voter does not give. It held in a model, but was not tried on real processes, and is left out.
+**A second fix** had A start B only on C's pre-vote, which a recovering voter does not give. It held in a model, which had that pre-vote as a state and not as a message.
+A third tester held one up for 10 s, from before B lost its disk. A was again elected beside an empty and an old disk, and 23 confirmed transfers were lost.
+
+**It is open,** since both fixes were undone: a stop is better than a loss. A third would have to bind the pre-vote to a poll that A makes after it has heard of B's empty disk.
 
 **Its kin.** The second tester showed two more stops on real processes, each with all nodes up. A write-off of the empty nodes ends them.
 

@@ -28,3 +28,10 @@ It costs 5 bytes for each such message. Several tokens together can now owe twic
 The tests are `a_flood_of_wide_captures_on_many_owners_holds_leaves_room_for_another_tokens` and three `a_flood_of_wide_…_gets_no_other_tokens_refused`.
 
 **What is left.** A leader must read a hold once to learn that it is wide. For the 4,096 holds that still made another payer wait 1.2 to 2.0 s, in the dev profile, with three nodes on three cores of a busy machine. No node grew by over 10 MiB.
+
+## Still open
+
+A tester of the limit found that captures of holds with up to 64 legs, in up to 17 groups, count against nothing. One that names no legs has a weight of 1, and takes about 13 times the CPU of the same plain transfer.
+On seven cores of a busy machine, one batch of 4,096 made another payer wait 2.8 to 6.6 s. With 12,288 and their resends that was 10 to 12.7 s, and a node grew to 1.5 GiB. The same legs as transfers cost that payer 0.3 s.
+
+No fix was tried. It would have to charge for such a capture's notes too, and leave ordinary captures alone. The test is `known_bug_a_batch_of_narrow_captures_counts_against_no_limit`.

@@ -202,3 +202,16 @@ fn wide_draws_are_limited_by_the_groups_that_note_them() {
 fn a_flood_of_wide_captures_on_many_owners_holds_leaves_room_for_another_tokens() {
     assert!([1, 3, 100].into_iter().all(|tokens| is_let_in_beside_a_flood(101, tokens, 100)));
 }
+
+/// They have several times the legs that the limit lets in at once.
+#[test]
+#[should_panic(expected = "the whole batch is let in")]
+fn known_bug_a_batch_of_narrow_captures_counts_against_no_limit() {
+    let (mut draws, now, legs) = (WideDraws::default(), Monotonic::ZERO, SMALL_TRANSFER_LEGS);
+    let is_all_let_in = (0..12_288).all(|id| {
+        let is_admitted = draws.admits(1, Identity { owner: 1, id }, [0, legs], now);
+        draws.charge(1, 1, [0, legs, legs], 1, now);
+        is_admitted && draws.takes_notes(1, 1, [legs, NOTES_PER_LEG], 1, now)
+    });
+    assert!(!is_all_let_in, "the whole batch is let in");
+}
