@@ -94,7 +94,11 @@ impl Process {
 
 /// This host's processes of the cluster in `cluster_file`, by name, whoever started them.
 pub fn running(cluster_file: &Path) -> BTreeMap<String, Process> {
-    let (Ok(cluster_file), Ok(entries)) = (cluster_file.canonicalize(), std::fs::read_dir("/proc"))
+    running_in(Path::new("/proc"), cluster_file)
+}
+
+fn running_in(proc: &Path, cluster_file: &Path) -> BTreeMap<String, Process> {
+    let (Ok(cluster_file), Ok(entries)) = (cluster_file.canonicalize(), std::fs::read_dir(proc))
     else {
         return BTreeMap::new();
     };
@@ -166,6 +170,27 @@ pub fn spawn(mut command: Command, lifetime: Lifetime) -> std::io::Result<Child>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A pipe stands in for the command line of a starved process, which cannot be read until that runs again.
+    #[test]
+    #[should_panic(expected = "it waits for a stranger")]
+    fn known_bug_a_starved_stranger_holds_up_the_search_for_processes() {
+        let proc = std::env::temp_dir().join(format!("meridian-proc-{}", std::process::id()));
+        let pipe = proc.join("1/cmdline");
+        std::fs::create_dir_all(proc.join("1")).unwrap();
+        assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        let (ended, first) = mpsc::channel();
+        let (opened, folder) = (ended.clone(), proc.clone());
+        // This returns once the pipe has a reader, and the open end keeps that one waiting.
+        std::thread::spawn(move || opened.send(Some(std::fs::File::create(pipe).unwrap())));
+        std::thread::spawn(move || {
+            running_in(&folder, &folder);
+            ended.send(None)
+        });
+        let waits = first.recv().unwrap().is_some();
+        std::fs::remove_dir_all(proc).unwrap();
+        assert!(!waits, "it waits for a stranger");
+    }
 
     #[test]
     fn only_a_server_of_a_cluster_has_a_role() {
