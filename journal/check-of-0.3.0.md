@@ -1,6 +1,6 @@
 # The independent check of 0.3.0
 
-[docs/checked.md](../docs/checked.md) has the verdicts. The checker wrote none of the product. It worked from the documents and the `.proto` files, and read code only for the last section.
+[The last check of 0.3.0](last-check-of-0.3.0.md#the-verdicts-as-the-docs-of-030-gave-them) has that release's verdicts. The checker wrote none of the product. It worked from the documents and the `.proto` files, and read code only for the last section.
 
 ## The problem
 The audit knew only plain transfers. Since [the last check](check-of-0.1.0.md), which lists 49 promises, the documents have added these:
