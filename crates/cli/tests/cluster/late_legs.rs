@@ -56,7 +56,10 @@ fn is_posted_late(payee: &WalletId) -> bool {
 }
 
 /// What such a cluster tells a backup. Real processes cannot be made to deliver a frame that late.
-struct Torn;
+#[derive(Clone, Copy)]
+struct Torn {
+    shows_lost_hold: bool,
+}
 
 impl Source for Torn {
     fn cluster_id(&self) -> &str {
@@ -87,7 +90,7 @@ impl Source for Torn {
     }
 
     fn feed(&self, _: Query) -> impl Feed {
-        Self
+        *self
     }
 
     async fn half_applied(&self, _: Timestamp) -> Result<Vec<HalfApplied>> {
@@ -100,7 +103,8 @@ impl Source for Torn {
         let late = PAYEES.filter(is_posted_late).map(|it| half(it, 50 + it, vec![], leg(it)));
         let mut hold = half(91, 91, vec![Leg { wallet: HELD, change: 0 }], vec![]);
         hold.position.identity.owner = 2;
-        Ok(PAYEES.map(|it| half(it, it, leg(it), vec![])).chain(late).chain([hold]).collect())
+        let hold = self.shows_lost_hold.then_some(hold);
+        Ok(PAYEES.map(|it| half(it, it, leg(it), vec![])).chain(late).chain(hold).collect())
     }
 }
 
@@ -111,7 +115,8 @@ impl Feed for Torn {
 
     async fn next(&mut self) -> Result<Vec<Event>> {
         let mut events = vec![Event::opened(OPENED, TERMS, (PAYER..PAYEES.end).collect())];
-        for transfer in PAYEES.map(payment).chain(holds()) {
+        let holds = holds().into_iter().filter(|it| self.shows_lost_hold || it.identity.id != 91);
+        for transfer in PAYEES.map(payment).chain(holds) {
             let outcome = Outcome::confirmed(after(transfer.identity.id as u64));
             let position = Position { timestamp: outcome.timestamp, identity: transfer.identity };
             let kind = Kind::Decided { transfer, outcome, currency: TERMS.currency };
@@ -123,16 +128,15 @@ impl Feed for Torn {
     }
 }
 
-fn back_up() -> tempfile::TempDir {
+fn back_up(source: Torn) -> tempfile::TempDir {
     let place = tempfile::tempdir().unwrap();
     let location = Location::parse(place.path().to_str().unwrap(), |_| None).unwrap();
-    block_on(Writer::new(&Repository::new(Arc::new(location), None), &Torn).catch_up()).unwrap();
+    block_on(Writer::new(&Repository::new(Arc::new(location), None), &source).catch_up()).unwrap();
     place
 }
 
-#[test]
-fn a_restored_void_of_a_lost_hold_cancels_no_hold_with_its_expiry() {
-    let place = back_up();
+fn spend_only_what_is_not_held(source: Torn) {
+    let place = back_up(source);
     let new = restore(place.path(), "--shards 3");
     let pay = |id, amount: i64| {
         block_on(new.client.transfer(transfer(id, &[(2, amount), (HELD, -amount)])))
@@ -142,8 +146,21 @@ fn a_restored_void_of_a_lost_hold_cancels_no_hold_with_its_expiry() {
 }
 
 #[test]
+fn a_restored_void_of_a_lost_hold_cancels_no_hold_with_its_expiry() {
+    spend_only_what_is_not_held(Torn { shows_lost_hold: true });
+}
+
+/// The restore of 0.3.0 left the held wallet's group the void, and no trace of the lost hold.
+/// This release's writes the same there if the backup does not show that hold.
+#[test]
+#[should_panic(expected = "held money is spent")]
+fn known_bug_a_cluster_that_an_old_release_restored_spends_held_money() {
+    spend_only_what_is_not_held(Torn { shows_lost_hold: false });
+}
+
+#[test]
 fn a_restored_transfer_is_confirmed_only_if_its_lost_leg_was_posted_late() {
-    let place = back_up();
+    let place = back_up(Torn { shows_lost_hold: true });
     for shards in [1, 3] {
         let new = restore(place.path(), &format!("--shards {shards}"));
         for payee in PAYEES {
