@@ -39,8 +39,6 @@ byte moved_on[COMMANDS + 1];
 
 /* The newest generation in the operator's cluster file, which the masters hear of too. */
 byte fence;
-/* The set of all that it has. */
-byte fences;
 byte confirmed, entries, serving, leased, crashes, begun;
 
 hidden byte i, best, peers;
@@ -190,7 +188,6 @@ proctype command(byte me) {
     atomic {
         moved_on[me] = ALL;
 #ifndef NO_FENCE
-        fences = fences | 1 << number;
         fence = (number > fence -> number : fence)
 #endif
     };
@@ -211,12 +208,6 @@ proctype command(byte me) {
     };
     d_step {
         n < N && !has(down, n) && frozen_by[n % N] == me ->
-        /* It may say that the log has every commit. The group then logs no loss, and cursors stay good. */
-        peers = survivors & ~(rewound & unbacked);
-#ifndef EARLIER_FENCES_ARE_IGNORED
-        peers = ((fences & ~(1 << number)) >> installed[n] + 1 -> 0 : peers);
-#endif
-        assert(!most(peers, voters[n]) || !(confirmed & ~log[n]));
         /* What only the lost had is given up. */
         peers = 0;
         for (i : 0 .. N - 1) { peers = peers | (has(survivors, i) -> log[i] : 0) }

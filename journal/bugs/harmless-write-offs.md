@@ -9,13 +9,14 @@
 **The attempt.** The command judged the frozen logs again as it installed one, and the generation's first entry carried its verdict. The ledger took such an entry as it does a restart, and logged no loss.
 The verdict was wrong three times.
 
-1. `models/generations.pml` showed a sole survivor that confirms a transfer and is then put back, and that the returned voters back while all are frozen. So the verdict was withheld after another write-off's fence.
+1. An assertion in `models/generations.pml` showed a sole survivor that confirms a transfer and is then put back, and that the returned voters back while all are frozen. So the verdict was withheld after another write-off's fence.
 2. One of two voters was enough after a drop. A tester ran that survivor on a second host, from a copy of its folder, and destroyed that host and the other voter. The first host's mark still proved the first folder.
    A confirmed transfer was lost, and a cursor from beyond it was taken. So the verdict then needed more than half of the voters.
 3. The next tester moved two of three voters to other hosts at once, destroyed those and the third, and started the two on their old hosts. Both seemed intact, and again the cursor was taken.
 
 In that last run the survivors' disks and marks are the same as if they had only been stopped, and nothing had been confirmed meanwhile. Time masters might remember more, but stock servers do not.
 To refuse a sound cursor costs a second reading. To take a lost one is a wrong answer. So every write-off logs a loss again.
+The assertion went with the fix. It had also failed beside that model's trial of `FINISHES`, which the product does not have either.
 
 **What stays of it.** Release 0.3.0 also said "lose nothing" for one of two voters. That write-off now says what it depends on, and needs `--accept-data-loss`, which is the cost.
 In the third run the command still says "lose nothing", and wants no flag, although cursors are refused.
