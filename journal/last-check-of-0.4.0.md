@@ -1,6 +1,6 @@
 # The last check of 0.4.0
 
-[docs/checked.md](../docs/checked.md) has the verdicts. The build was 0.4.0 after its last fix, `3b788ab8`. The checker, a model, wrote none of the product.
+[docs/checked.md](../docs/checked.md) has the verdicts. The first run's build was `3b788ab8`, and [the second's](#the-second-run) `6204461f`. The checker, a model, wrote none of the product.
 
 ## The runs
 79 jobs were planned, and all gave a verdict: 74 passed at first, and five failed. Two more scenarios, one script and three reruns were added.
@@ -33,7 +33,7 @@ They had ten cores of a 32-core AMD EPYC VM, which other work shared. Its load w
 | Scripts | 57 triggers of earlier bugs | | **Three failed** |
 | | Deadlines and long answers (added) | | One known silence |
 
-[A disk that is lost beside an undecided drop](bugs/lost-disk-beside-a-drop.md) stopped groups for good before its fix. Here ten drops were in flight, and the cluster was whole 4 s later.
+[A disk that is lost beside an undecided drop](bugs/lost-disk-beside-a-drop.md) stopped no group in this run. That fix was undone afterwards.
 
 ## What failed
 - **Two [stops with a majority up](bugs/stops-with-a-majority-up.md),** as the known issues say.
@@ -71,3 +71,10 @@ On three nodes, the p99 was 11.7 ms beside a late node and 12.7 ms beside a star
 - **A promise about a kind of fault** counts as held if a record with that fault has no wrong answer. A script of an earlier bug shows only that its trigger is harmless now.
 
 The checkers' own report calls nine more promises held than the verdicts do. Some of their clauses were never tried, so they are listed as held in part.
+
+## The second run
+A developer ran the same 79 jobs on `6204461f`, with the corrected rule, beside the tests on real processes. It differs from the first build only by the undone fix. The three added checks were not repeated.
+75 passed, among them `status` and the feed's partition. The two stops with a majority up failed again, and so did the lost disk beside a drop.
+The script in which a replica gets another's file could not set its scene, in two tries.
+
+The seeds on that build were batches of 500 from 344000000, 345000000 and 346000000. One of the earlier ones, 341011664, failed.
