@@ -331,7 +331,7 @@ const (
 	Refused_REASON_UNAVAILABLE Refused_Reason = 5
 	// The request's deadline passed before it was started.
 	Refused_REASON_EXPIRED Refused_Reason = 6
-	// The node's clock has started or stepped, and too few other machines have borne it out yet.
+	// Only nodes before release 0.5.0 gave it.
 	Refused_REASON_CLOCK_NOT_JOINED Refused_Reason = 7
 	// The node's clock is far below the request's `seen`. That says nothing of its other requests.
 	Refused_REASON_BEHIND_CALLER Refused_Reason = 8

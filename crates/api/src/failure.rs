@@ -132,7 +132,6 @@ fn encode_refusal(refusal: Refusal) -> pb::Refused {
         Refusal::Clock(ClockRefusal::Behind { by }) => {
             pb::Refused { behind_nanos: by.as_nanos(), ..plain(Reason::ClockUnsynchronised) }
         }
-        Refusal::Clock(ClockRefusal::NotJoined) => plain(Reason::ClockNotJoined),
         Refusal::NoWitness => plain(Reason::NoWitness),
         Refusal::BehindCaller { by } => {
             pb::Refused { behind_nanos: by.as_nanos(), ..plain(Reason::BehindCaller) }
@@ -168,7 +167,7 @@ fn decode_refusal(wire: &pb::Refused) -> Refusal {
         Reason::ClockTooUncertain => {
             ClockRefusal::TooUncertain { bound: Span::from_nanos(wire.error_bound_nanos) }.into()
         }
-        Reason::ClockNotJoined => ClockRefusal::NotJoined.into(),
+        Reason::ClockNotJoined => ClockRefusal::Unsynchronised.into(),
         Reason::NoWitness => Refusal::NoWitness,
         Reason::BehindCaller => Refusal::BehindCaller { by: Span::from_nanos(wire.behind_nanos) },
         Reason::Overloaded if let Some(limit) = Limit::named(&wire.limit) => {

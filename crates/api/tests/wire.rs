@@ -34,7 +34,6 @@ fn failures() -> Vec<Failure> {
     ];
     let refused = [
         ClockRefusal::Unsynchronised.into(),
-        ClockRefusal::NotJoined.into(),
         ClockRefusal::Behind { by: span }.into(),
         ClockRefusal::TooUncertain { bound: span }.into(),
         Refusal::NoWitness,

@@ -97,9 +97,6 @@ impl<D: Disk> Engine<D> {
     ) -> Span {
         self.lane.begin_turn(reading);
         self.front.reseed_call_ids(reading.counter);
-        if !self.is_caught_up() {
-            self.watch_memory();
-        }
         self.take_all(inputs);
         let bulk = self.bulk.begin_turn(&mut self.lane);
         let mut bulk = bulk.into_iter();
@@ -114,7 +111,6 @@ impl<D: Disk> Engine<D> {
             self.bulk.add(&mut self.lane, caller, group, at, query);
         }
         let front_wait = self.front.consult_witnesses(&mut self.lane);
-        let joining_wait = self.lane.order.ask_to_join(&mut self.lane.turn, &mut self.lane.peers);
         self.groups.note_writers(&self.lane);
         self.lane.end_turn(effects);
 
@@ -131,7 +127,6 @@ impl<D: Disk> Engine<D> {
             self.lane.turn.tick_at
         };
         front_wait
-            .min(joining_wait)
             .min(self.lane.turn.batching.wait())
             .min(self.paging.wait())
             .min(self.bulk.wait())
@@ -155,51 +150,18 @@ impl<D: Disk> Engine<D> {
         let is_whole = self.groups.iter().all(|it| it.replica.has_saved_its_rejoining());
         let whole_at =
             if is_whole { self.lane.order.proved_past(&self.lane.turn) } else { Timestamp::ZERO };
-        ProvedPast { whole_at, ..self.lane.order.proof_to_save(&self.lane.turn) }
+        let time = self.lane.order.proved.time().max(self.lane.order.proved_past(&self.lane.turn));
+        ProvedPast { time, whole_at }
     }
 
-    /// Before the first turn. `counter` is what the counter reads now.
-    pub fn recall_past(&mut self, saved: ProvedPast, counter: Monotonic) {
-        self.lane.order.recall_past(saved, counter);
+    /// Before the first turn.
+    pub fn recall_past(&mut self, saved: ProvedPast) {
+        self.lane.order.proved.raise(saved.time);
     }
 
     /// Before the first turn, with the last [`Effect::Keep`] for each peer.
     pub fn restore_nonces(&mut self, kept: KeptNonces) {
         self.lane.peers.links.restore_nonces(kept, self.lane.turn.config.mark_id);
-    }
-
-    /// Before each turn: the time of the newest proof that is on the node's disk. One that is
-    /// [`SAVING_LATE`](crate::SAVING_LATE) beyond that is to be saved at once, since stamps wait for it.
-    #[inline]
-    pub fn note_saved_past(&mut self, saved: ProvedPast) {
-        self.lane.order.note_saved_past(&self.lane.turn, saved);
-    }
-
-    #[inline]
-    pub fn caught_up(&self) -> Option<CaughtUp> {
-        self.lane.order.caught_up()
-    }
-
-    #[inline]
-    pub fn is_caught_up(&self) -> bool {
-        self.lane.order.is_caught_up(&self.lane.turn)
-    }
-
-    /// Before each reading until [`Self::is_caught_up`]: the [`Self::caught_up`] of each lane of the node.
-    pub fn note_caught_up(&mut self, sibling: CaughtUp) {
-        self.lane.order.note_caught_up(&self.lane.turn, sibling);
-    }
-
-    /// With no time saved, only the replicas tell a founder's first start from one on an empty disk.
-    fn watch_memory(&mut self) {
-        let Config { me, topology, .. } = &self.lane.turn.config;
-        let is_wanted = topology.placement.iter().any(|it| it.wanted.contains(&me.node));
-        let is_formatted = is_wanted && !self.groups.lack_any(&self.lane);
-        let has_recovered = self.groups.iter().any(|it| !it.replica.is_recovering());
-        for node in std::mem::take(&mut self.lane.replication.recovered_with) {
-            self.lane.order.note_told_by(node);
-        }
-        self.lane.order.watch_memory(&self.lane.turn, is_formatted, has_recovered);
     }
 
     /// Before the first turn, and whenever it has changed.
@@ -263,10 +225,7 @@ impl<D: Disk> Engine<D> {
             requests_under_way: self.front.under_way() + self.waiting,
             load: self.lane.turn.load.wanted,
             sickness: self.lane.peers.health.sickness,
-            clock_leap: self.lane.order.leap.size,
-            clock_waits_for: self.lane.order.clock_waits_for(&self.lane.turn),
             rollback_evidence: self.lane.turn.rollback_evidence,
-            memory: self.lane.order.memory(&self.lane.turn),
             mark_id: self.lane.turn.config.mark_id,
             leaders: self.lane.peers.routes.announced.clone(),
             counters: self.lane.turn.counters.list(),
@@ -341,10 +300,7 @@ impl<D: Disk> Engine<D> {
                 self.groups.each(|group| group.follow_fence(lane));
             }
             Input::Topology(_) => {}
-            Input::Leave => {
-                lane.replication.is_leaving = true;
-                lane.order.note_leaving();
-            }
+            Input::Leave => lane.replication.is_leaving = true,
             Input::UnknownToPeer => {
                 lane.replication.unknown_until = lane.turn.now + timing::UNKNOWN_TO_PEER
             }
@@ -357,9 +313,6 @@ impl<D: Disk> Engine<D> {
                 if let Some(group) = self.groups.mark_dirty(group) {
                     group.take_order(lane, order);
                 }
-            }
-            Input::ClockCommand { mark_id, lost } => {
-                lane.order.handle_clock_command(&lane.turn, mark_id, lost)
             }
             Input::Resume { group } => {
                 if let Some(group) = self.groups.mark_dirty(group) {
@@ -379,20 +332,13 @@ impl<D: Disk> Engine<D> {
             }
             // This turn's reading was taken after the question arrived.
             Message::Witness { round, asker } => {
-                let may_pair = !lane.order.may_lag_behind(&lane.turn, from.node);
-                let reading = lane.order.second_reading(&lane.turn).filter(|_| may_pair);
+                let reading = lane.order.second_reading(&lane.turn);
                 lane.peers.send(from, Message::Witnessed { round, asker, reading });
             }
-            Message::ClockQuestion(question) => {
-                lane.order.answer_clock_question(&lane.turn, &mut lane.peers, from, question)
+            Message::WhichEpoch => {
+                lane.peers.send(from, Message::Epoch(lane.turn.config.topology.epoch))
             }
-            Message::ClockAnswer(ref answer) => {
-                lane.order.hear_clock_answer(&mut lane.turn, &lane.peers, from.node, answer)
-            }
-            Message::ShownExclusion(shown) => lane.order.hear_shown_exclusion(&lane.turn, shown),
-            Message::ServedLine { id, epoch } => {
-                lane.order.hear_served_line(&lane.turn, from, (id, epoch))
-            }
+            Message::Epoch(epoch) => lane.order.hear_epoch(&lane.turn, from.node, epoch),
             Message::Census => {
                 let groups = self.groups.iter().map(|it| it.replica.group).collect();
                 lane.replication.answer_census(&lane.turn, &mut lane.peers, from, groups)
@@ -432,14 +378,6 @@ impl<D: Disk> Engine<D> {
                     stamp,
                     Answer::Again,
                 );
-            }
-            Message::Ledger { group, message: LedgerMessage::Ask { call, stamp, .. } }
-                if lane.order.past.must_wait(stamp)
-                    && lane.order.needs_second_clock(&lane.turn) =>
-            {
-                let answer =
-                    if lane.order.clock.is_ok() { Answer::Again } else { Answer::NotLeader };
-                lane.order.answer(&mut lane.peers, Caller::new(from, call), group, stamp, answer);
             }
             Message::Ledger {
                 group,
@@ -488,6 +426,7 @@ impl<D: Disk> Engine<D> {
                 self.groups.iter().for_each(|group| group.announce_again(lane, peer));
             }
             self.front.keep_in_touch(lane);
+            lane.order.ask_the_unaware(&lane.turn, &mut lane.peers);
             let reads = self.paging.oldest().into_iter().chain(self.bulk.oldest_at_disk());
             reads.for_each(|(since, group)| {
                 lane.replication.probe_disk(&mut lane.turn, since, group)

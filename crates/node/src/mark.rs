@@ -16,7 +16,7 @@ use meridian_cluster::ClusterFile;
 use meridian_engine::{ProvedPast, RollbackEvidence};
 use meridian_model::NodeId;
 use meridian_store::{Mark, Remembered, Rememberers, Store, Unproved};
-use meridian_time::{Generation, Monotonic, Reminder, Span};
+use meridian_time::{Generation, Monotonic, Reminder};
 use meridian_timekeeper::{Reminding, random, shared_memory::open};
 use parking_lot::Mutex;
 
@@ -79,9 +79,7 @@ impl MarkFile {
             }
         };
         let (past, masters) = (mark.past_or(on_disk), rememberers(cluster, me));
-        let mut remembered =
-            Remembered::new((&cluster.id, me), cluster.epoch, past, masters, random());
-        remembered.note_offset(offset(cluster));
+        let remembered = Remembered::new((&cluster.id, me), cluster.epoch, past, masters, random());
         let taken = Self {
             file,
             mark: mark.into(),
@@ -97,7 +95,6 @@ impl MarkFile {
     /// Takes the masters and the epoch from a new cluster file.
     pub fn follow(&self, cluster: &ClusterFile, me: NodeId) {
         self.remember(|it| {
-            it.note_offset(offset(cluster));
             it.follow(cluster.epoch, rememberers(cluster, me));
         });
     }
@@ -129,7 +126,7 @@ impl MarkFile {
         }
     }
 
-    /// Must come between the saving of a proof and any lane's hearing of it. It may wait for the disk.
+    /// For each proof that has been saved. It may wait for the disk.
     pub fn keep_past(&self, saved: ProvedPast) {
         let mut mark = self.mark.lock();
         mark.past = mark.past.followed_by(saved);
@@ -168,17 +165,13 @@ impl MarkFile {
 }
 
 impl Reminding for MarkFile {
-    fn reminders(&self, now: Monotonic) -> Option<([Reminder; 4], Vec<String>)> {
+    fn reminders(&self, now: Monotonic) -> Option<([Reminder; 2], Vec<String>)> {
         self.remember(|it| Some((it.reminders(now)?, it.masters.names.clone())))
     }
 
     fn hear(&self, master: &str, answer: Reminder) {
         self.remember(|it| it.hear(master, answer));
     }
-}
-
-fn offset(cluster: &ClusterFile) -> Span {
-    Span::from_secs(cluster.settings.time_offset_s.into())
 }
 
 fn rememberers(cluster: &ClusterFile, me: NodeId) -> Rememberers {

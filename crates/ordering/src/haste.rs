@@ -28,17 +28,9 @@ impl TimeOrder {
     pub fn may_hasten(&self, turn: &Turn) -> bool {
         turn.now >= self.haste_after
             && !self.needs_third_clock(turn)
-            && self.clock_doubt() == Span::ZERO
-            && self.clock.is_ok_and(|own| self.is_remembered(turn, own))
             && self
-                .clock
-                .is_ok_and(|own| self.first_stamp(turn, own) <= self.proved_past(turn) + AHEAD_MAX)
-    }
-
-    /// As the front. The participant may be blind to a step back, so our own minimum timestamp counts too.
-    #[inline]
-    pub fn first_stamp(&self, turn: &Turn, own: Interval) -> Timestamp {
-        if self.keeps_floor(turn) { own.latest.max(self.past.min_timestamp()) } else { own.latest }
+                .second_reading(turn)
+                .is_some_and(|own| own.latest <= self.proved_past(turn) + AHEAD_MAX)
     }
 
     pub fn pause_haste(&mut self, turn: &Turn, pause: Span) {

@@ -1,46 +1,35 @@
 //! Ordering by time: whether a lane's clock may be used, which stamps it may give, and when a reply
 //! may leave. [`TimeOrder`] holds all of that. It knows nothing of logs or money.
+//!
+//! It rests on one property of the clock: no right clock's cover ends below where another's began earlier.
+//! That holds from a clock's first reading, so a lane that has just started waits for nobody.
 
-mod exclusion;
 mod gate;
 mod haste;
-mod joining;
-mod leap;
-mod newcomers;
-mod past;
-mod silence;
-mod support;
+mod proved;
 mod third_clock;
 
 use meridian_links::Peers;
 use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::ports::{Reading, Safeguard};
 use meridian_protocol::wire::{Answer, Header, Message, Sequence, Time};
-use meridian_protocol::{Caller, Turn};
-use meridian_time::{ClockRefusal, Interval, Monotonic, Timestamp};
+use meridian_protocol::{Caller, Turn, timing};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
-use exclusion::Excluding;
 use gate::Gate;
-use joining::Joining;
-use leap::Leap;
-use past::Past;
+use proved::Proved;
 use third_clock::ThirdClockRule;
 
 /// A lane's clock, judged against what other machines have said of theirs.
 pub struct TimeOrder {
-    /// This turn's reading, widened to the lines that other clocks may be on. It is replaced at
-    /// every turn, so no verdict outlives a wait.
+    /// This turn's reading, widened to its cover. It is replaced at every turn, so no verdict outlives a wait.
     pub clock: Result<Interval, ClockRefusal>,
     /// Its upper end before it was widened.
     pub true_latest: Timestamp,
-    may_witness: bool,
     pub clock_well_at: Monotonic,
     haste_after: Monotonic,
     pub gate: Gate,
-    pub past: Past,
-    pub joining: Joining,
-    pub leap: Leap,
-    excluding: Excluding,
+    pub proved: Proved,
     /// Whether the last reading was below the time that is proved past.
     is_behind: bool,
     /// False if the whole cluster is one machine, which then has one clock.
@@ -55,14 +44,10 @@ impl Default for TimeOrder {
         Self {
             clock: Err(ClockRefusal::Unsynchronised),
             true_latest: Timestamp::ZERO,
-            may_witness: false,
             clock_well_at: Monotonic::ZERO,
             haste_after: Monotonic::ZERO,
             gate: Gate::default(),
-            past: Past::default(),
-            joining: Joining::default(),
-            leap: Leap::default(),
-            excluding: Excluding::default(),
+            proved: Proved::default(),
             is_behind: false,
             has_other_machines: true,
             last_told_time: None,
@@ -73,25 +58,24 @@ impl Default for TimeOrder {
 
 impl TimeOrder {
     /// Judges this turn's reading, and so sets [`Self::clock`].
-    pub fn begin_turn(&mut self, turn: &mut Turn, peers: &Peers, mut reading: Reading) {
-        if let Ok(own) = &mut reading.interval {
+    pub fn begin_turn(&mut self, turn: &mut Turn, peers: &Peers, reading: Reading) {
+        self.clock = reading.interval.and_then(|own| {
             assert!(own.error_bound() <= meridian_time::ERROR_BOUND_MAX, "P4: {own:?}");
             self.true_latest = own.latest;
-            *own = own.hull(reading.cover.unwrap_or(*own));
-        }
+            let cover = reading.cover.filter(|_| turn.keeps(Safeguard::Cover));
+            match own.hull(cover.unwrap_or(own)) {
+                cover if cover.width() <= timing::COVER_MAX => Ok(cover),
+                cover => Err(ClockRefusal::TooUncertain { bound: cover.error_bound() }),
+            }
+        });
         self.third_clock.watch(reading);
-        self.past.watch(reading, peers.links.next_sequence());
-        (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
-        if self.keeps_floor(turn) {
-            self.clock = self.past.judge(reading.interval, turn.now);
-        }
-        self.watch_run(turn, reading);
-        if !self.has_other_machines && self.second_reading(turn).is_some() {
-            self.past.end_wait();
-        }
-        let is_behind = reading.interval.is_ok_and(|own| own.latest < self.past.proved());
+        self.proved.watch(self.clock.ok(), reading.counter, peers.links.next_sequence());
+        let is_behind = self.clock.is_ok_and(|own| own.latest < self.proved.time());
         turn.counters.clock_behind += u64::from(is_behind && !self.is_behind);
         self.is_behind = is_behind;
+        if self.keeps_floor(turn) {
+            self.clock = self.clock.and_then(|own| self.proved.judge(own, turn.now));
+        }
         if self.clock.is_ok() {
             self.clock_well_at = turn.now;
         }
@@ -100,8 +84,8 @@ impl TimeOrder {
     /// What this turn's frames say of the time.
     pub fn time_to_tell(&self, turn: &Turn) -> Time {
         Time {
-            earliest: self.passed_reading(turn).map_or(Timestamp::ZERO, |own| own.earliest),
-            proved: self.past.proved(),
+            earliest: self.second_reading(turn).map_or(Timestamp::ZERO, |own| own.earliest),
+            proved: self.proved.time(),
         }
     }
 
@@ -114,11 +98,10 @@ impl TimeOrder {
     #[inline]
     pub fn hear_time(&mut self, turn: &Turn, peers: &Peers, from: Endpoint, header: &Header) {
         let Time { earliest, proved } = header.time;
-        self.past.raise(proved);
-        self.note_proof_from(turn, peers, from.node, header.heard);
-        self.excluding.silence.note_frame(from.node, turn.now);
-        let has_reading = earliest != Timestamp::ZERO;
-        let Some(machine) = turn.other_machine(from.node).filter(|_| has_reading) else { return };
+        self.proved.raise(proved);
+        if earliest == Timestamp::ZERO || !turn.is_other_machine(from.node) {
+            return;
+        }
         self.last_told_time = Some(from);
         if let Ok(own) = self.clock {
             self.time_hop(turn, peers, from.node, earliest, own);
@@ -131,9 +114,7 @@ impl TimeOrder {
         if self.clock.is_ok() {
             self.gate.hear(heard, earliest);
         }
-        if self.leap.size.is_none() {
-            self.past.hear(machine, heard, earliest);
-        }
+        self.proved.hear(heard, earliest);
     }
 
     /// Rule 2 for a request that arrived before frame `since` left: all below this has truly passed.
@@ -141,7 +122,7 @@ impl TimeOrder {
     pub fn frontier(&self, turn: &Turn, since: Sequence) -> Timestamp {
         match self.clock {
             Ok(own) if self.needs_second_clock(turn) => {
-                (own.earliest - self.clock_doubt()).min(self.gate.second_earliest(since))
+                own.earliest.min(self.gate.second_earliest(since))
             }
             Ok(own) => own.earliest,
             Err(_) => Timestamp::ZERO,
@@ -155,32 +136,29 @@ impl TimeOrder {
         needed.into_iter().all(|it| turn.keeps(it))
     }
 
-    /// Whether an answer may already have been given from above this stamp. Proofs move on while a
-    /// witness's reading travels, so it is enough if our clock is above those now.
+    /// Whether our clock is below a time that may have been told.
     #[inline]
-    pub fn is_used_time(&self, turn: &Turn, stamp: Timestamp, own: Interval) -> bool {
-        let is_low = stamp < self.past.high_water() || stamp.max(own.latest) < self.past.proved();
-        is_low && self.keeps_floor(turn)
+    pub fn is_below_floor(&self, turn: &Turn, latest: Timestamp) -> bool {
+        latest < self.proved.floor() && self.keeps_floor(turn)
     }
 
-    /// Our reading, if it may be another machine's second clock for what has passed.
-    #[inline]
-    fn passed_reading(&self, turn: &Turn) -> Option<Interval> {
-        self.clock.ok().filter(|&own| self.may_witness && !self.is_used_time(turn, own.latest, own))
-    }
-
-    /// Our reading, if it may be the second clock of another machine's stamp.
+    /// Our reading, if it may be another machine's second clock.
     #[inline]
     pub fn second_reading(&self, turn: &Turn) -> Option<Interval> {
-        self.passed_reading(turn).filter(|&own| self.is_remembered(turn, own))
+        self.clock.ok().filter(|own| !self.is_below_floor(turn, own.latest))
     }
 
-    /// A time that may go into a log without a witness. See `past`.
+    /// A time that may go into a log without a witness.
     #[inline]
     pub fn proved_past(&self, turn: &Turn) -> Timestamp {
         let proved =
-            if self.needs_second_clock(turn) { self.past.proved() } else { Timestamp::MAX };
+            if self.needs_second_clock(turn) { self.proved.time() } else { Timestamp::MAX };
         self.clock.map_or(Timestamp::ZERO, |own| own.earliest.min(proved))
+    }
+
+    /// How long our clock has gone without a proof.
+    pub fn age_of_proof(&self) -> Span {
+        self.clock.map_or(Span::ZERO, |own| own.earliest - self.proved.time())
     }
 
     #[inline(always)]
@@ -192,8 +170,6 @@ impl TimeOrder {
         after: Timestamp,
         answer: Answer,
     ) {
-        // A strong read from below this is made again.
-        let after = after.max(self.past.least_stamp());
         peers.send_with(caller.front, || Message::Answer {
             group,
             call: caller.call,

@@ -8,11 +8,13 @@
 //! `models/third.pml` has the argument. A retired machine lets answers out like any other, whether or not we hear it.
 //! So it counts until every other node is known to have revoked it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::{NodeId, NodeInfo};
-use meridian_protocol::Turn;
+use meridian_links::Peers;
+use meridian_model::{Endpoint, NodeId, NodeInfo};
 use meridian_protocol::ports::{Reading, Safeguard};
+use meridian_protocol::wire::Message;
+use meridian_protocol::{Turn, timing};
 use meridian_time::Monotonic;
 
 use super::TimeOrder;
@@ -23,8 +25,11 @@ pub struct ThirdClockRule {
     pub(super) has_three_others: bool,
     has_two_near: bool,
     /// The nodes that keep a fourth machine counted, since they may not know that it is revoked.
-    pub(super) unaware: Vec<NodeId>,
-    /// The [`Run`](meridian_time::Run)'s, while the clock serves.
+    unaware: Vec<NodeId>,
+    ask_unaware_at: Monotonic,
+    /// Of each such node's cluster file, as it has told us.
+    epochs: BTreeMap<NodeId, u32>,
+    /// The [`Reading`]'s, while the clock serves.
     checked_at: Option<Monotonic>,
     /// One that was ahead of the counter, which has therefore jumped back. It would pass for later than it is.
     stale_check: Option<Monotonic>,
@@ -33,7 +38,7 @@ pub struct ThirdClockRule {
 impl ThirdClockRule {
     #[inline]
     pub(super) fn watch(&mut self, reading: Reading) {
-        let checked_at = Some(reading.run.checked_at);
+        let checked_at = Some(reading.checked_at);
         if checked_at > Some(reading.counter) {
             self.stale_check = checked_at;
         }
@@ -53,7 +58,7 @@ impl ThirdClockRule {
 }
 
 impl TimeOrder {
-    /// For each new cluster file, ours or another node's.
+    /// For each new cluster file.
     pub fn count_machines(&mut self, turn: &Turn) {
         let (nodes, me) = (&turn.config.topology.nodes, turn.config.me.node);
         let (mine, rule) = (&nodes[usize::from(me)], &mut self.third_clock);
@@ -67,11 +72,28 @@ impl TimeOrder {
         if rule.has_three_others && count(&|it| it.revoked_in.is_none()) < 3 {
             let last = nodes.iter().filter_map(|it| it.revoked_in).max().unwrap_or_default();
             let others = (0..).zip(nodes).filter(|it| it.0 != me && it.1.revoked_in.is_none());
-            rule.unaware
-                .extend(others.map(|it| it.0).filter(|&it| self.joining.epochs.of(it) < last));
+            let lacks_it = |node: &NodeId| rule.epochs.get(node).is_none_or(|&it| it < last);
+            rule.unaware.extend(others.map(|it| it.0).filter(lacks_it));
             rule.has_three_others = !rule.unaware.is_empty();
         }
-        self.find_lone_machines(turn);
+    }
+
+    /// For each tick.
+    pub fn ask_the_unaware(&mut self, turn: &Turn, peers: &mut Peers) {
+        let rule = &mut self.third_clock;
+        if turn.now >= rule.ask_unaware_at {
+            rule.ask_unaware_at = turn.now + timing::RESEND;
+            for &node in &rule.unaware {
+                peers.send(Endpoint { node, lane: 0 }, Message::WhichEpoch);
+            }
+        }
+    }
+
+    pub fn hear_epoch(&mut self, turn: &Turn, from: NodeId, epoch: u32) {
+        if self.third_clock.unaware.contains(&from) {
+            self.third_clock.epochs.insert(from, epoch);
+            self.count_machines(turn);
+        }
     }
 
     #[inline]

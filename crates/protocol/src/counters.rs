@@ -132,16 +132,6 @@ counters! {
     resyncs
     /// Times a lane's clock fell below a time that had already passed.
     clock_behind
-    /// Times a lane's clock began to serve because two serving machines agreed.
-    joined_by_two
-    /// Times a lane's clock began to serve because all machines but one agreed.
-    joined_by_all
-    /// Times a lane's clock began to serve after a quorum outwaited the rest.
-    joined_by_majority
-    /// Times a lane's clock served again after a long cut, on the same time line.
-    joined_again
-    /// Times a lane's clock stopped serving because it could have missed a step.
-    support_lost
 
     // Contended wallets.
     /// Transfers that waited at their owner's leader for undecided money.

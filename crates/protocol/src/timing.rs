@@ -1,5 +1,4 @@
-//! Every timeout in one place. Each only decides when to try again, and is not needed for safety
-//! unless all clocks step back together.
+//! Every timeout in one place. Each only decides when to try again, and is not needed for safety.
 //!
 //! Those that wait for a peer are for a healthy one, and stretch with what `lane::lag` measures.
 
@@ -98,8 +97,7 @@ pub const NEARBY: Span = ms(10);
 pub const STEADY: Span = ms(2_000);
 /// Its groups then come back over this long, so that few are on their way if it fails again.
 pub const HANDBACK_SPREAD: Span = ms(2_500);
-/// A leader whose clock has refused this long hands over. Resynchronising usually takes less,
-/// even with the pause after a step.
+/// A leader whose clock has refused this long hands over. Resynchronising usually takes less.
 pub const CLOCK_GRACE: Span = ms(500);
 /// A replica with no leader for this long asks whether it has been removed.
 pub const ORPHANED: Span = ms(2_000);
@@ -143,13 +141,14 @@ const _: () =
     assert!(Profile::ONE_REGION.has_sound_lease() && Profile::ACROSS_REGIONS.has_sound_lease());
 const _: () = assert!(LEADER_STICKINESS.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos());
 
-/// How far one wrong clock can put a stamp ahead of true time: its interval must touch a right one.
-/// Each covers what its clock has lately read, which can double its width and add some drift.
-pub const WITNESSED_AHEAD_MAX: Span = Span::from_nanos(8 * ERROR_BOUND_MAX.as_nanos());
+/// A lane refuses while its clock's cover is wider.
+pub const COVER_MAX: Span = ms(90);
+/// How far one wrong clock can put a stamp ahead of true time: its cover must touch a right one.
+pub const WITNESSED_AHEAD_MAX: Span = Span::from_nanos(2 * COVER_MAX.as_nanos());
 /// The most that a busy front adds to that.
 pub const ADVANCE_MAX: Span = ms(30);
 /// No front's stamp is further ahead of true time. A hasty participant's own may be by 5 ms more.
-pub const STAMP_AHEAD_MAX: Span = ms(110);
+pub const STAMP_AHEAD_MAX: Span = ms(210);
 const _: () =
     assert!(WITNESSED_AHEAD_MAX.as_nanos() + ADVANCE_MAX.as_nanos() <= STAMP_AHEAD_MAX.as_nanos());
 
@@ -161,48 +160,9 @@ pub const LOGGED_AHEAD_MAX: Span =
 pub const PROOF: Span = ms(150);
 /// How often a node saves that time.
 pub const PROVED_SAVING: Span = ms(200);
-/// A node that loses touch at most this long before all clocks step back still keeps their order.
-const OUT_OF_TOUCH_MAX: Span = ms(500);
-/// Other nodes may serve the old line for this long after a step, and so no pause is shorter.
-pub const STEP_NOTICED: Span = ms(400);
-/// A proof is already up to this old when it arrives.
-const PROOF_TRAVEL: Span = ms(100);
-/// Answers may have gone this far beyond the proof that a node had saved when it lost touch.
+/// How far answers may have gone beyond the proof that a node has saved, if it was in touch until half a second before.
+/// Release 0.4.0 and those before it never went further.
 pub const UNPROVED_MAX: Span = ms(1_400);
-const _: () = {
-    let saved =
-        PROOF_TRAVEL.as_nanos() + PROOF.as_nanos() + TICK.as_nanos() + PROVED_SAVING.as_nanos();
-    let since = OUT_OF_TOUCH_MAX.as_nanos() + STEP_NOTICED.as_nanos();
-    assert!(saved + since <= UNPROVED_MAX.as_nanos());
-};
-/// So a lane takes no stamp that is further beyond the proof that is saved.
-pub const UNSAVED_MAX: Span = Span::from_nanos(UNPROVED_MAX.as_nanos() - ADVANCE_MAX.as_nanos());
-/// A proof that is this far beyond the saved one is saved at once, and peers are asked for theirs.
-pub const SAVING_LATE: Span = ms(700);
-/// A lane waits out a leap of its counter up to this, whatever others say, since it may have slept
-/// through a step back. That costs at most about as much as the step would.
-pub const SLEEP_MAX: Span = ms(900);
-
-/// Nodes that agree within this were all on one line at one moment, since a clock's pause is longer.
-pub const JOINING_ROUND: Span = ms(350);
-/// For the rules that need no such moment. On slow links no round would be complete.
-pub const ANSWERS_KEPT: Span = ms(2_800);
-/// Between two questions to a node, in a large cluster or once a lane has waited for long.
-pub const ASKING_GAP: Span = ms(150);
-/// The same while no stamp waits for the answer.
-pub const ASKING_GAP_MAX: Span = ms(1_000);
-/// A clock serves for this long after the nodes without which no line can begin last agreed with it.
-pub const UNSUPPORTED_MAX: Span = ms(13_000);
-/// It asks them again after this long.
-pub const SUPPORT_RENEWAL: Span = ms(4_000);
-/// A quorum that has supported no other line for this long may begin its own. Its answers may be old.
-pub const SUPPORT_OUTLASTED: Span = ms(16_100);
-const _: () = assert!(
-    UNSUPPORTED_MAX.as_nanos() + ANSWERS_KEPT.as_nanos() + 2 * STAMP_AHEAD_MAX.as_nanos()
-        < SUPPORT_OUTLASTED.as_nanos()
-);
-/// An answer within this hides no more of a step than an interval may.
-pub const QUICK_ANSWER: Span = ERROR_BOUND_MAX;
 
 /// Timeouts stretch with a peer's lag and its backlog, each up to this.
 pub const LAG_MAX: Span = ms(2_000);

@@ -39,8 +39,6 @@ pub struct Turn {
     /// The counter and the `earliest` of the last reading that had a time.
     last_time: Option<(Monotonic, Timestamp)>,
     pub rollback_evidence: RollbackEvidence,
-    /// A silent machine that the clocks are about to do without. Its voters are dropped only then.
-    pub awaits_exclusion: Option<u32>,
     /// When replicas next look at their timers. One that cannot wait brings it forward.
     pub tick_at: Monotonic,
     /// A peer has proved that this machine was put back, so nothing more leaves the lane.
@@ -72,7 +70,6 @@ impl Turn {
             last_counter: None,
             last_time: None,
             rollback_evidence: RollbackEvidence::default(),
-            awaits_exclusion: None,
             tick_at: Monotonic::ZERO,
             is_forked: false,
             batching: Batching::new(config.topology.sharding.regions),

@@ -6,7 +6,7 @@ mod context;
 pub mod replica;
 mod unsynced;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use meridian_links::Peers;
 use meridian_model::{GroupId, NodeId};
@@ -44,8 +44,6 @@ pub struct Replication {
     /// How often each group's copy here has been erased or found damaged.
     copies_lost: BTreeMap<GroupId, u64>,
     census: Census,
-    /// The voters that a replica has recovered with. The engine takes them, for the clock's memory.
-    pub recovered_with: BTreeSet<NodeId>,
 }
 
 impl Default for Replication {
@@ -58,7 +56,6 @@ impl Default for Replication {
             unknown_until: Monotonic::ZERO,
             copies_lost: BTreeMap::new(),
             census: Census::default(),
-            recovered_with: BTreeSet::new(),
         }
     }
 }

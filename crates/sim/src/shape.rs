@@ -42,7 +42,7 @@ impl Safeguard {
         ("liar-filter", Self::LiarFilter),
         ("step-pause", Self::StepPause),
         ("floor", Self::Engine(meridian_engine::Safeguard::Floor)),
-        ("joining", Self::Engine(meridian_engine::Safeguard::Joining)),
+        ("cover", Self::Engine(meridian_engine::Safeguard::Cover)),
         ("rejoin", Self::Engine(meridian_engine::Safeguard::Rejoin)),
         ("restore-check", Self::RestoreCheck),
         ("mark-log", Self::MarkLog),

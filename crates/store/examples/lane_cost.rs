@@ -159,12 +159,10 @@ impl Cluster {
         let load = Load { node: 40, requests_per_s: 100_000, ..Load::default() };
         let earliest = Timestamp::from_nanos(1 << 60) + self.elapsed;
         let interval = Ok(Interval { earliest, latest: earliest + Span::from_micros(200) });
-        let (counter, run) = (Monotonic::ZERO + self.elapsed, Default::default());
-        let reading = Reading { counter, interval, cover: None, may_witness: true, run, load };
+        let (counter, checked_at) = (Monotonic::ZERO + self.elapsed, Monotonic::ZERO);
+        let reading = Reading { counter, interval, cover: None, checked_at, load };
         for me in 0..self.engines.len() {
             let from = Endpoint { node: me as u16 / self.lanes, lane: me as u16 % self.lanes };
-            let saved = meridian_engine::ProvedPast { time: earliest, ..Default::default() };
-            self.engines[me].note_saved_past(saved);
             let began = Instant::now();
             self.engines[me].turn(reading, self.inputs[me].drain(..), &mut self.effects);
             self.busy[me] += began.elapsed();

@@ -5,9 +5,6 @@
 //! - The epoch of the cluster file, under an id that the whole cluster shares. Hosts that are restored with an old
 //!   file know only each other, but cannot serve without their masters. `models/old_file.pml` has the argument.
 //! - The saved [`ProvedPast::whole_at`]. It is told only once it is on the disk, so only an old disk has less than they do.
-//! - The saved [`ProvedPast::time`], likewise. A clock that is below it has gone back.
-//!   A master that has rebooted tells back a ceiling over all nodes' times.
-//! - The time offset, under another id of the whole cluster. A node with a lower one may be below a time that was told.
 //!
 //! One master is believed, since a lie costs only a wait.
 
@@ -21,10 +18,8 @@ use meridian_time::{Monotonic, Reminder, Span, Timestamp};
 const ASKING: Span = Span::from_millis(100);
 /// A master that has rebooted is told again this soon.
 const TELLING: Span = Span::from_secs(1);
-/// The subjects of the first node's counts.
+/// The subject of the first node's count.
 const WHOLE_AT: u32 = 1;
-const SAVED_TIME: u32 = Reminder::SAVED_TIMES.start;
-const _: () = assert!(SAVED_TIME + (NodeId::MAX as u32) < Reminder::SAVED_TIMES.end);
 
 /// The masters that remember for a node.
 #[derive(Clone, Debug, Default)]
@@ -49,10 +44,6 @@ pub struct Remembered {
     epoch: Count,
     whole_at: Count,
     whole_at_start: u64,
-    time: Count,
-    /// The highest that they have told back beyond what this process had told them.
-    lost_time: u64,
-    offset: Count,
     /// Answers to earlier rounds were for another process, and may be from before a restore.
     first_round: u64,
     round: u64,
@@ -75,9 +66,6 @@ impl Remembered {
             epoch: count(Reminder::EPOCH, epoch.into()),
             whole_at: count(WHOLE_AT + u32::from(me), nanos(saved.whole_at)),
             whole_at_start: nanos(saved.whole_at),
-            time: count(SAVED_TIME + u32::from(me), nanos(saved.time)),
-            lost_time: 0,
-            offset: count(Reminder::OFFSET, 0),
             first_round: random >> 1,
             round: random >> 1,
             asked_at: None,
@@ -87,7 +75,7 @@ impl Remembered {
     /// For a new cluster file.
     pub fn follow(&mut self, epoch: u32, masters: Rememberers) {
         self.epoch.own = self.epoch.own.max(epoch.into());
-        for it in [&mut self.epoch, &mut self.whole_at, &mut self.time, &mut self.offset] {
+        for it in [&mut self.epoch, &mut self.whole_at] {
             it.tally(&masters);
         }
         (self.masters, self.asked_at) = (masters, None);
@@ -95,15 +83,6 @@ impl Remembered {
 
     pub fn note_saved(&mut self, proof: ProvedPast) {
         self.whole_at.own = self.whole_at.own.max(nanos(proof.whole_at));
-        self.time.own = self.time.own.max(nanos(proof.time));
-    }
-
-    /// What the node's clock adds to its masters' time. They must answer anew if it has risen.
-    pub fn note_offset(&mut self, offset: Span) {
-        let offset = nanos(Timestamp::ZERO + offset);
-        if offset > self.offset.own {
-            (self.offset, self.asked_at) = (Count::new(self.offset.id, offset), None);
-        }
     }
 
     /// Whether the disk says that all the replicas have rejoined since this start.
@@ -113,14 +92,6 @@ impl Remembered {
 
     pub fn rollback_evidence(&self, is_restored: bool) -> RollbackEvidence {
         let [epoch, whole_at] = [&self.epoch, &self.whole_at].map(|it| it.highest(&self.masters));
-        let [time, offset] = [
-            (&self.time, self.lost_time),
-            (&self.offset, self.offset.highest.max(self.offset.own)),
-        ]
-        .map(|(it, highest)| {
-            let highest = Timestamp::from_nanos(highest.try_into().unwrap_or(i64::MAX));
-            (it.answers >= self.masters.fewest).then_some(highest)
-        });
         RollbackEvidence {
             newest_epoch: epoch.map(|it| it.try_into().unwrap_or(u32::MAX)),
             masters_remember: self.masters.fewest > 0,
@@ -129,15 +100,12 @@ impl Remembered {
             may_be_rewound: whole_at.is_none_or(|it| it > self.whole_at.own),
             is_restored,
             may_lack_writes: false,
-            lost_time: time.map(|it| if it > Timestamp::ZERO { it + TELLING } else { it }),
-            highest_offset: offset.map(|it| it - Timestamp::ZERO),
         }
     }
 
     /// Those for each of the masters, if they are due.
-    pub fn reminders(&mut self, now: Monotonic) -> Option<[Reminder; 4]> {
-        let (counts, names) =
-            ([&self.epoch, &self.whole_at, &self.time, &self.offset], &self.masters.names);
+    pub fn reminders(&mut self, now: Monotonic) -> Option<[Reminder; 2]> {
+        let (counts, names) = ([&self.epoch, &self.whole_at], &self.masters.names);
         // The few that answer first may be those that have forgotten.
         let has_all = counts.iter().all(|it| it.answers == names.len());
         let period = if has_all { TELLING } else { ASKING };
@@ -151,19 +119,13 @@ impl Remembered {
     }
 
     pub fn hear(&mut self, master: &str, Reminder { id, count, round }: Reminder) {
-        let is_lost = id == self.time.id && count > self.time.own;
-        let is_outdated = id == self.offset.id && count < self.offset.own;
-        let counts = [&mut self.epoch, &mut self.whole_at, &mut self.time, &mut self.offset];
+        let counts = [&mut self.epoch, &mut self.whole_at];
         if let Some(it) = counts.into_iter().find(|it| it.id == id)
             && (self.first_round + 1..=self.round).contains(&round)
-            && !is_outdated
         {
             let newest = it.heard.entry(master.into()).or_default();
             *newest = (round, count).max(*newest);
             it.tally(&self.masters);
-            if is_lost {
-                self.lost_time = self.lost_time.max(count);
-            }
         }
     }
 }
@@ -272,12 +234,7 @@ mod tests {
         assert_eq!(it.reminders(Monotonic::ZERO), None);
         assert_eq!(
             it.rollback_evidence(false),
-            RollbackEvidence {
-                newest_epoch: Some(0),
-                lost_time: Some(Timestamp::ZERO),
-                highest_offset: Some(Span::ZERO),
-                ..RollbackEvidence::default()
-            }
+            RollbackEvidence { newest_epoch: Some(0), ..RollbackEvidence::default() }
         );
     }
 }

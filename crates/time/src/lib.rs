@@ -229,8 +229,6 @@ pub enum ClockRefusal {
     TooUncertain { bound: Span },
     #[error("the clock must go on for {by} more, to pass a time that has already been used")]
     Behind { by: Span },
-    #[error("too few other machines have agreed with the clock since it started or stepped")]
-    NotJoined,
 }
 
 /// A count that a node asks a master to remember. It comes back with the highest that the master has heard under that id.

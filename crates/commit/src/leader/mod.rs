@@ -412,8 +412,6 @@ impl<B: Book> Leader<'_, B> {
             }
             LedgerMessage::Ask { call, stamp, ref query, token, .. } => {
                 let caller = Caller { front: from, call, token };
-                self.leadership.floor =
-                    self.leadership.floor.max(self.lane.order.past.least_stamp());
                 match query {
                     Query::Transfer(transfer) => self.transfer(caller, stamp, transfer),
                     Query::HastyTransfer(transfer) => self.hasty_transfer(caller, stamp, transfer),

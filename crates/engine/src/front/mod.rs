@@ -225,11 +225,11 @@ impl Front {
         if let Some(at) = past {
             self.start(lane, id, at);
         } else if is_hasty {
-            self.stamp(lane, id, lane.order.first_stamp(&lane.turn, own));
+            self.stamp(lane, id, own.latest);
         } else if lane.order.needs_second_clock(&lane.turn) && is_ordered_by_clocks {
             self.witnesses.enqueue_transfer(lane, id);
         } else if lane.order.needs_second_clock(&lane.turn) {
-            self.witnesses.enqueue(lane, id);
+            self.witnesses.enqueue(id);
         } else {
             self.stamp(lane, id, own.latest);
         }
@@ -407,7 +407,7 @@ impl Front {
                 }
                 lane.turn.counters.hasty_returned += 1;
                 (call.is_hasty, call.stage) = (false, Stage::Restamping);
-                return self.witnesses.enqueue(lane, id);
+                return self.witnesses.enqueue(id);
             }
             // It was asked as a lookup, and this is how the limit on wide ones shows.
             Answer::Again
@@ -445,7 +445,7 @@ impl Front {
             {
                 return self.move_up(lane, id, at, after);
             }
-            // The leader knows that time had come further than our stamp: see `Past::least_stamp`.
+            // The leader knows that time had come further than our stamp.
             Answer::Balances(_) | Answer::Invalid(_)
                 if after > call.stamp
                     && (call.request.is_strong_read() || call.request.is_leased_read()) =>
@@ -540,9 +540,8 @@ impl Front {
     /// Lets out all that has waited long enough.
     pub fn open_gate(&mut self, lane: &mut Lane) {
         let Ok(own) = lane.order.clock else { return };
-        let passed = own.earliest - lane.order.clock_doubt();
         for (id, earliest) in
-            lane.order.gate.release(passed, lane.order.needs_second_clock(&lane.turn))
+            lane.order.gate.release(own.earliest, lane.order.needs_second_clock(&lane.turn))
         {
             self.leave(lane, id, Interval { earliest, latest: lane.order.true_latest });
         }
@@ -558,9 +557,7 @@ impl Front {
             }
             return self.start(lane, id, at);
         };
-        // Only the stamp is sure to be remembered, and as much beyond it as a transfer's may be advanced.
-        let earliest = now.earliest.min(call.stamp + timing::ADVANCE_MAX);
-        let answer = answer.take().unwrap_or(Reply::Now(Interval { earliest, ..now }));
+        let answer = answer.take().unwrap_or(Reply::Now(now));
         if matches!(answer, Reply::Transfer(_)) {
             lane.turn.counters.commit_wait_nanos += (lane.turn.now - *since).as_nanos() as u64;
         }
@@ -581,11 +578,9 @@ impl Front {
     /// Asks for the readings that stamps and the gate lack. Returns how long the lane may sleep.
     pub fn consult_witnesses(&mut self, lane: &mut Lane) -> Span {
         let Ok(own) = lane.order.clock else { return Span::MAX };
-        let passed = own.earliest - lane.order.clock_doubt();
         let own_wait =
-            lane.order.gate.next().map_or(Span::MAX, |next| next - passed + Span::NANOSECOND);
+            lane.order.gate.next().map_or(Span::MAX, |next| next - own.earliest + Span::NANOSECOND);
         let own_wait = own_wait.min(self.witnesses.seek_third(lane));
-        let own_wait = own_wait.min(self.witnesses.release_held(lane));
         let own_wait = own_wait.min(self.seen.wait(lane.turn.now));
         if !lane.order.needs_second_clock(&lane.turn) {
             return own_wait;
@@ -678,8 +673,7 @@ fn read_at(request: &Request) -> Option<Timestamp> {
 fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
     let age = lane.turn.now - call.arrived;
     let has_expired = lane.order.clock.is_ok_and(|own| call.deadline < own.earliest);
-    let patience =
-        timing::STAMP_DEADLINE + lane.peers.links.lags.usual() * 2 + lane.order.clock_doubt();
+    let patience = timing::STAMP_DEADLINE + lane.peers.links.lags.usual() * 2;
     match (&call.stage, lane.order.clock) {
         (Stage::Stamping, Err(refusal)) => Some(Refusal::Clock(refusal).into()),
         (Stage::Stamping, _) if age > patience => Some(Refusal::NoWitness.into()),

@@ -59,8 +59,6 @@ pub struct Witnesses {
     questions: VecDeque<Timestamp>,
     /// Each call, with the first round that began after it arrived.
     waiting: VecDeque<(u64, CallId)>,
-    /// Those that first wait out the [doubt](meridian_ordering::TimeOrder::clock_doubt), each with when it came.
-    held: VecDeque<(Monotonic, CallId)>,
     awaiting_third_clock: VecDeque<AwaitingThirdClock>,
     /// The last that was a third clock. Without a near one, all the usual witnesses are asked.
     last_third_clock: Option<Endpoint>,
@@ -96,7 +94,6 @@ impl Witnesses {
             round,
             questions: VecDeque::new(),
             waiting: VecDeque::new(),
-            held: VecDeque::new(),
             awaiting_third_clock: VecDeque::new(),
             last_third_clock: None,
             third_wanted_in: 0,
@@ -121,14 +118,12 @@ impl Witnesses {
         self.favourite = self.candidates.first().unwrap_or(lane.turn.config.me);
         lane.order.has_other_machines = self.candidates.first().is_some();
         lane.order.count_machines(&lane.turn);
-        lane.order.joining.witnesses = self.candidates.usual().to_vec();
     }
 
-    /// A lane with no replica hears nothing while it is idle, and would not know how far time had
-    /// come if all clocks then stepped back.
+    /// A lane with no replica hears nothing while it is idle, and so would prove no time past.
     pub fn keep_in_touch(&mut self, lane: &mut Lane) {
         self.leave_sick_favourite(lane);
-        let age = lane.order.past.silence();
+        let age = lane.order.age_of_proof();
         // A question does as well as a ping, and a lane that is short of CPU has enough of those out.
         let is_due = lane.turn.now >= self.ping_after.max(self.asked_at + timing::PROOF);
         if age < timing::PROOF || !is_due || !lane.order.needs_second_clock(&lane.turn) {
@@ -140,15 +135,6 @@ impl Witnesses {
             let mut others = (0..2).map(|_| self.candidates.next(self.favourite, false, None));
             if let Some(other) = others.find(|&it| it != self.favourite) {
                 lane.peers.send(other, Message::Ping);
-            }
-        }
-        if age == Span::MAX && lane.order.clock.is_err() {
-            // Our witnesses may all wait too, while other lanes of theirs serve and keep the proof rising.
-            let node = self.candidates.next(self.favourite, false, None).node;
-            let lanes = lane.turn.config.topology.nodes[usize::from(node)].lanes;
-            if lanes > 1 {
-                let any = Endpoint { node, lane: lane.turn.rng.random_range(0..lanes) };
-                lane.peers.send(any, Message::Ping);
             }
         }
     }
@@ -170,19 +156,15 @@ impl Witnesses {
         }
     }
 
-    pub fn enqueue(&mut self, lane: &Lane, call: CallId) {
-        if lane.order.clock_doubt() > Span::ZERO {
-            self.held.push_back((lane.turn.now, call));
-        } else {
-            self.waiting.push_back((self.round + 1, call));
-        }
+    pub fn enqueue(&mut self, call: CallId) {
+        self.waiting.push_back((self.round + 1, call));
     }
 
     pub fn enqueue_transfer(&mut self, lane: &Lane, call: CallId) {
         if lane.order.needs_third_clock(&lane.turn) {
             self.third_wanted_in = self.round + 1;
         }
-        self.enqueue(lane, call);
+        self.enqueue(call);
     }
 
     /// For a transfer that `from` has witnessed in that round.
@@ -279,19 +261,8 @@ impl Witnesses {
         (self.round_trip * 3).clamp(HEDGE_MIN, HEDGE_MAX) + lane.peers.links.lags.usual()
     }
 
-    /// By then our clock has passed what any other line had told when they came. Returns when the next is due.
-    #[inline]
-    pub fn release_held(&mut self, lane: &Lane) -> Span {
-        let came_by = lane.turn.now - lane.order.clock_doubt();
-        while let Some((_, call)) = self.held.pop_front_if(|(came, _)| *came <= came_by) {
-            self.waiting.push_back((self.round + 1, call));
-        }
-        self.held.front().map_or(Span::MAX, |&(came, _)| came - came_by)
-    }
-
     pub fn retain(&mut self, mut keep: impl FnMut(CallId) -> bool) {
         self.waiting.retain(|&(_, call)| keep(call));
-        self.held.retain(|&(_, call)| keep(call));
         self.awaiting_third_clock.retain(|it| keep(it.call));
     }
 
@@ -328,8 +299,8 @@ impl Witnesses {
     /// A clock that is far ahead when it asks and when it hears may have been right in between,
     /// while its witness was ahead alike.
     fn drop_rounds_if_corrected(&mut self, lane: &Lane) {
-        if self.corrections != lane.order.past.corrections() {
-            (self.corrections, self.first_round) = (lane.order.past.corrections(), self.round);
+        if self.corrections != lane.order.proved.corrections() {
+            (self.corrections, self.first_round) = (lane.order.proved.corrections(), self.round);
         }
     }
 
@@ -407,10 +378,8 @@ impl Witnesses {
             return None;
         }
         let stamp = asked.latest.max(theirs.latest);
-        if lane.order.is_used_time(&lane.turn, stamp, own)
-            || !lane.order.is_remembered(&lane.turn, own)
-            || lane.order.may_lag_behind(&lane.turn, from.node)
-        {
+        // Proofs move on while a reading travels, so it is enough if our clock is above those now.
+        if lane.order.is_below_floor(&lane.turn, stamp.max(own.latest)) {
             return None;
         }
         let needed = self
@@ -470,61 +439,5 @@ impl Witnesses {
             lane.turn.counters.resyncs += 1;
             lane.turn.effects.push(Effect::Resync);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-    use std::sync::Arc;
-
-    use meridian_model::{CommitWait, GroupPlacement, NodeInfo, Sharding, Topology};
-
-    use super::*;
-    use meridian_protocol::ports::{Config, Limits};
-
-    /// Its usual witnesses are one lane of each node, and those may all be waiting too.
-    #[test]
-    fn a_lane_that_waits_for_time_calls_on_every_lane_of_its_witnesses() {
-        let node = |machine| NodeInfo {
-            region: 0,
-            machine,
-            lanes: 4,
-            joined: 0,
-            retired: false,
-            retired_in: None,
-            revoked_in: None,
-        };
-        let topology = Arc::new(Topology {
-            format: meridian_model::FORMAT,
-            epoch: 1,
-            sharding: Sharding { regions: 1, shards: 1, groups: 1 },
-            nodes: (0..3).map(node).collect(),
-            placement: vec![GroupPlacement { wanted: vec![0, 1, 2], ..Default::default() }],
-            stripe: 1,
-        });
-        let (me, commit_wait) = (Endpoint { node: 0, lane: 0 }, CommitWait::TwoClocks);
-        let limits = Limits::default();
-        let mut lane = Lane::new(Config {
-            me,
-            topology,
-            commit_wait,
-            limits,
-            seed: 1,
-            mark_id: 1,
-            has_forked: false,
-        });
-        let (mut witnesses, mut effects) = (Witnesses::new(&mut lane), vec![]);
-        assert!(lane.order.clock.is_err() && lane.order.past.silence() == Span::MAX);
-        for _ in 0..200 {
-            lane.turn.now += timing::PROOF;
-            witnesses.keep_in_touch(&mut lane);
-            lane.end_turn(&mut effects);
-        }
-        let called = effects.iter().filter_map(|it| match it {
-            Effect::Send { to, .. } => Some(to.lane),
-            _ => None,
-        });
-        assert_eq!(called.collect::<BTreeSet<_>>().len(), 4);
     }
 }

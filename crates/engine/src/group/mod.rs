@@ -442,7 +442,7 @@ impl<B: Book> Group<B> {
                 }
             }
             self.replica.evict();
-            lane.order.past.raise(self.ledger.state.closed - timing::LOGGED_AHEAD_MAX);
+            lane.order.proved.raise(self.ledger.state.closed - timing::LOGGED_AHEAD_MAX);
             if self.check_for_damage(lane) {
                 self.tell_of_breach(lane);
             }

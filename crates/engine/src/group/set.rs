@@ -123,16 +123,6 @@ impl<D: Disk> Groups<D> {
         Some(group)
     }
 
-    /// Whether the cluster file wants a replica on this lane that is not here.
-    pub fn lack_any(&self, lane: &Lane) -> bool {
-        let (me, topology) = (lane.turn.config.me, &lane.turn.config.topology);
-        (0..).zip(&topology.placement).any(|(id, it)| {
-            it.wanted.contains(&me.node)
-                && topology.endpoint(me.node, id) == me
-                && self.get(id).is_none()
-        })
-    }
-
     pub fn leads_any(&self) -> bool {
         self.iter().any(|group| group.replica.leads())
     }

@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{
-    CaughtUp, Config, Effect, Engine, Input, LogBatch, ProvedPast, Reading, Stored,
-};
+use meridian_engine::{Config, Effect, Engine, Input, LogBatch, Reading, Stored};
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_store::{Book, Disk, Log, Store};
 use meridian_timekeeper::{Clock, generation};
@@ -49,8 +47,6 @@ pub struct Driver {
     /// What waits for the end of the crew's round.
     batches: Vec<LogBatch>,
     has_replied: bool,
-    caught_up: Option<CaughtUp>,
-    saved_past: ProvedPast,
     turns: u64,
     busy: Duration,
 }
@@ -62,10 +58,6 @@ impl Work for Driver {
         self.read_in_bulk();
         lane.room_in_batch.store(0, SeqCst);
         let has_more = lane.inbox.collect(&mut self.mail);
-        if !self.engine.is_caught_up() {
-            let siblings = lanes.lanes.iter().filter_map(|it| *it.caught_up.lock());
-            siblings.for_each(|it| self.engine.note_caught_up(it));
-        }
         // Rule 1 needs a reading taken after these requests and frames arrived.
         let clock = self.node.clock.read();
         let now = (Instant::now(), clock.counter);
@@ -75,16 +67,13 @@ impl Work for Driver {
             counter: clock.counter,
             interval: clock.interval,
             cover: clock.cover,
-            may_witness: clock.may_witness,
-            run: clock.run,
+            checked_at: clock.run.checked_at,
             load,
         };
         let requests =
             self.mail.submissions.drain(..).map(|it| Input::Requests(self.callers.admit(it, now)));
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
-        lanes.saved_past.refresh(&mut self.saved_past);
-        self.engine.note_saved_past(self.saved_past);
         // A turn can hand a checkpoint to the store, so it must take no mail from after a restore.
         generation::check();
         let wait = self.engine.turn(reading, inputs, &mut effects);
@@ -97,14 +86,9 @@ impl Work for Driver {
         lane.hears_a_majority.store(self.engine.hears_a_majority(), Relaxed);
         lane.standing.store(self.engine.standing() as u8, Relaxed);
         lanes.period.set(self.engine.period());
-        let caught_up = self.engine.caught_up();
-        if std::mem::replace(&mut self.caught_up, caught_up) != caught_up {
-            *lane.caught_up.lock() = caught_up;
-        }
 
         if let Some(mut proof) = lane.proved_past.try_lock() {
             *proof = proof.followed_by(self.engine.proved_past());
-            lanes.saved_past.hurry_if_behind(proof.time);
         }
 
         let turned = Instant::now();
@@ -155,7 +139,7 @@ impl Driver {
     pub fn new(node: Surroundings, config: Config, stored: Vec<Stored<Book>>) -> Self {
         let (me, lanes, mark) = (config.me, node.lanes.clone(), node.mark.clone());
         let mut engine = Engine::new(config, node.store.disk(), stored);
-        engine.recall_past(mark.past, node.clock.read().counter);
+        engine.recall_past(mark.past);
         let nonces = LaneTokens::new(node.nonces.clone(), me.lane, |it| engine.restore_nonces(it));
         Self {
             me,
@@ -173,8 +157,6 @@ impl Driver {
             bulk: BulkShare { ready_at: Instant::now() },
             batches: Vec::new(),
             has_replied: false,
-            caught_up: None,
-            saved_past: ProvedPast::default(),
             turns: 0,
             busy: Duration::ZERO,
         }

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU8, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{CaughtUp, Input, ProvedPast, Standing, Status};
+use meridian_engine::{Input, ProvedPast, Standing, Status};
 use meridian_model::{Endpoint, GroupId, NodeId, Overload, Refusal, Reply, Request, Topology};
 use meridian_store::Book;
 use parking_lot::Mutex;
@@ -23,7 +23,6 @@ use tokio::sync::watch;
 
 use crate::crew::Crew;
 use crate::pace::SharedPeriod;
-use crate::past::SavedPast;
 use callers::Callers;
 pub use callers::{Outlet, Submission, Tagged};
 pub use driver::{Driver, Surroundings};
@@ -61,7 +60,6 @@ struct Lane {
     /// Absent until the engine has replayed its log.
     report: watch::Sender<Option<Arc<Report>>>,
     proved_past: Mutex<ProvedPast>,
-    caught_up: Mutex<Option<CaughtUp>>,
 }
 
 /// Every thread reads it for every request, so it keeps off the cache line of its count of owners.
@@ -77,7 +75,6 @@ pub struct Lanes {
     pub shed: AtomicU64,
     pub period: SharedPeriod,
     pub payments: Payments,
-    pub saved_past: SavedPast,
 }
 
 impl Lanes {
@@ -93,7 +90,6 @@ impl Lanes {
             shed: AtomicU64::new(0),
             period,
             payments: Payments::new(Instant::now()),
-            saved_past: SavedPast::default(),
         }
     }
 

@@ -7,10 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use meridian_api::pb;
-use meridian_cluster::ClusterFile;
-use meridian_engine::{
-    CopyProgress, Damage, Disk as _, GroupStatus, Limits, Role, SavedTimeTrust, Sickness,
-};
+use meridian_engine::{CopyProgress, Damage, Disk as _, GroupStatus, Limits, Role, Sickness};
 use meridian_model::limits::STATUS_GAP;
 use meridian_model::{Failure, GroupId, NodeId, Refusal, Reply, Request};
 use meridian_time::{ClockRefusal, Interval, Span};
@@ -30,8 +27,6 @@ const FAR_PATIENCE_MAX: Duration = Duration::from_millis(1_400);
 const STALE: Duration = Duration::from_secs(2);
 /// Many clients ask for routes, and they share a survey this fresh.
 const RECENT: Duration = Duration::from_millis(100);
-/// How many of the nodes that a clock waits for are named.
-const NAMES_MAX: usize = 12;
 /// As in the alert.
 const FAR_BEHIND: Span = Span::from_secs(60);
 
@@ -110,16 +105,6 @@ impl Survey {
     /// Of the lane that is worst off.
     pub fn sickness(&self) -> Option<Sickness> {
         self.lanes().filter_map(|lane| lane.status.sickness).max_by_key(|it| it.by)
-    }
-
-    /// Of a lane whose clock has yet to be borne out.
-    fn clock_waits_for(&self) -> Option<&[NodeId]> {
-        self.lanes().find_map(|lane| lane.status.clock_waits_for.as_deref())
-    }
-
-    /// None until a lane has reported.
-    pub fn memory(&self) -> Option<SavedTimeTrust> {
-        self.lanes().map(|lane| lane.status.memory).max()
     }
 
     pub fn mark_id(&self) -> u32 {
@@ -258,10 +243,6 @@ impl Node {
         let (survey, serving) = self.survey_and_serving().await;
         let (cluster, clock) = (self.cluster.load(), self.clock.diagnostics());
         let node = &cluster.nodes[usize::from(self.id)];
-        let serving = survey.clock_waits_for().map_or(serving, |it| Err(not_joined(&cluster, it)));
-        let leap = survey.lanes().find_map(|lane| lane.status.clock_leap);
-        let serving = leap.map_or(serving, |by| Err(leapt(by)));
-        let awaited = survey.clock_waits_for().unwrap_or_default();
         let (led, disk) = (|| survey.led(), self.disk_health(&survey));
         let counters = self.totals(&survey).into_iter().map(|it| (it.name.to_owned(), it.count));
         let over_limit = self.ports.refusals.totals().filter(|&(_, count)| count > 0);
@@ -312,8 +293,8 @@ impl Node {
             load_percent: survey.load().into(),
             sick_because: survey.sickness().map(|it| it.to_string()).unwrap_or_default(),
             era: survey.mark_id(),
-            clock_waits_for: awaited.iter().map(|&node| node.into()).collect(),
-            saved_time_in_doubt: survey.memory() == Some(SavedTimeTrust::Doubted),
+            clock_waits_for: vec![],
+            saved_time_in_doubt: false,
             cpu_seconds: cpu_seconds(),
             resident_bytes: resident_bytes(),
             clock: clock.agreed.map(Into::into),
@@ -332,26 +313,6 @@ fn behind(by: Span, offset_s: u32) -> String {
     }
     let needed = i64::from(offset_s) + by.as_micros() / 1_000_000 + 3;
     format!("{refusal}; if the time is right, see the runbook on `time_offset_s = {needed}`")
-}
-
-fn leapt(by: Span) -> String {
-    let hours = by.to_duration().as_secs() / 3_600;
-    format!(
-        "the time sources have leapt {hours} hours ahead; put them right, or restart every node if \
-         they are right now"
-    )
-}
-
-fn not_joined(cluster: &ClusterFile, missing: &[NodeId]) -> String {
-    let nodes = missing.iter().filter_map(|&node| cluster.nodes.get(usize::from(node)));
-    let mut names: Vec<_> = nodes.take(NAMES_MAX).map(|node| node.name.clone()).collect();
-    if missing.len() > NAMES_MAX {
-        names.push(format!("{} more", missing.len() - NAMES_MAX));
-    }
-    match names.join(", ") {
-        names if names.is_empty() => ClockRefusal::NotJoined.to_string(),
-        names => format!("{}: it waits for {names}", ClockRefusal::NotJoined),
-    }
 }
 
 fn master_status(source: &SourceDiagnostics, clock: &Diagnostics) -> pb::MasterStatus {

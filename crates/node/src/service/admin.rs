@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use meridian_api::pb;
 use meridian_cluster::{Change, ClusterFile, Error, Role, Vote};
-use meridian_engine::{Input, Release, SavedTimeTrust};
+use meridian_engine::{Input, Release};
 use meridian_model::{GENERATION_MAX, NodeId, WriteOffOrder};
 use meridian_store::sickness::{Sickness, sicken};
 use meridian_timekeeper::generation;
@@ -140,27 +140,19 @@ impl pb::admin_server::Admin for Admin {
     ) -> Result<Response<pb::ReleaseReply>, Status> {
         self.require_operator(&call, &call.get_ref().countersignature).await?;
         self.check_has_the_newest_file()?;
-        let pb::ReleaseRequest { replicas, write_off, epoch, era: mark_id, .. } = call.into_inner();
-        let lost = match self.nodes(&write_off) {
-            Ok(lost) => lost,
-            // The caller's file may have nodes that ours lacks, and then we write nothing off.
-            Err(_) if epoch > self.0.cluster.load().epoch => {
-                return Ok(Response::new(pb::ReleaseReply::default()));
-            }
-            Err(number) => return Err(no_such_node(number)),
-        };
-        if !lost.is_empty() && !replicas.is_empty() {
+        let pb::ReleaseRequest { replicas, write_off, .. } = call.into_inner();
+        if !write_off.is_empty() {
             return Err(Status::failed_precondition(
-                "this call writes nodes off only for the clock; run `meridian release --write-off`",
+                "this call writes no node off; run `meridian release --write-off`",
             ));
         }
-        self.check_has_not_moved(lost.is_empty())?;
-        if lost.is_empty() && self.0.mark.rollback_evidence().is_restored {
+        self.check_has_not_moved(true)?;
+        if self.0.mark.rollback_evidence().is_restored {
             return Err(Status::permission_denied(
                 "its machine was restored from a snapshot, so its disk is an old one; bring back \
                  the missing nodes or write them off",
             ));
-        } else if lost.is_empty() && self.0.mark.rollback_evidence().may_lack_writes {
+        } else if self.0.mark.rollback_evidence().may_lack_writes {
             return Err(Status::permission_denied(
                 "its disk may lack writes, since its folder is a copy, or its log ends early or in \
                  a bad write; bring back the missing nodes or write them off",
@@ -169,22 +161,6 @@ impl pb::admin_server::Admin for Admin {
         let mut views: BTreeMap<_, _> = replicas.iter().map(|it| (it.group, it.view)).collect();
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());
         let survey = self.0.survey().await;
-        let tell_clock = |mark_id| {
-            let is_doubted = survey.memory() == Some(SavedTimeTrust::Doubted);
-            if lost.is_empty() && is_doubted && self.0.mark.rollback_evidence().may_be_rewound {
-                tracing::warn!(
-                    "the clock is not released: the time masters have heard from a later state of this disk, or do not answer"
-                );
-            } else if !lost.is_empty() || is_doubted {
-                tracing::warn!(write_off = ?lost, "the operator's word goes to the clock");
-                for lane in 0..self.0.lanes.count() {
-                    self.0.lanes.tell(lane, Input::ClockCommand { mark_id, lost: lost.clone() });
-                }
-            }
-        };
-        if mark_id != 0 {
-            tell_clock(mark_id);
-        }
         for group in survey.groups().map(|it| it.group) {
             if let Some(view) = views.remove(&group) {
                 tracing::warn!(group, "the operator asks to release a waiting replica");
@@ -210,9 +186,6 @@ impl pb::admin_server::Admin for Admin {
             }
         }
         // A replica's view shows as well as the mark's id that the command is not late.
-        if mark_id == 0 && !released.is_empty() {
-            tell_clock(survey.mark_id());
-        }
         Ok(Response::new(pb::ReleaseReply { released }))
     }
 

@@ -21,19 +21,18 @@ mod tally_index;
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meridian_model::{
     CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology, WriteOffOrder,
 };
-use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
 pub use digest::{hash_words, posting_digest};
 pub use disk::*;
 pub use hold_sums::HoldSums;
 pub use incarnations::*;
 pub use nonces::*;
-pub use proved_past::{Exclusion, ProvedPast};
+pub use proved_past::ProvedPast;
 pub use status::*;
 pub use tally::*;
 pub use tally_index::*;
@@ -53,11 +52,11 @@ pub struct Reading {
     /// Drives timeouts only. It may jump or stall without harm to any promise.
     pub counter: Monotonic,
     pub interval: Result<Interval, ClockRefusal>,
-    /// Where the lines that the clock has lately been on would be now. Other clocks may still be on those.
+    /// A wider interval, by which the ledger orders. Other clocks may be anywhere in it.
     pub cover: Option<Interval>,
-    /// False while the clock gives readings in the pause of a new run, for which it blames no source.
-    pub may_witness: bool,
-    pub run: Run,
+    /// Masters that were asked at this reading of the counter or later, one of them honest, have shown that
+    /// the clock is not behind. So a restore from a snapshot before then has had its effect on the time.
+    pub checked_at: Monotonic,
     pub load: Load,
 }
 
@@ -91,30 +90,6 @@ pub struct Config {
     pub has_forked: bool,
 }
 
-/// Whether a node's saved proof is known to be the last that it saved. The worst of its lanes counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum SavedTimeTrust {
-    /// By its mark, or by an operator's command.
-    Sound,
-    /// The disk may be an old one, but every node of its cluster file has since told it their proof.
-    Refreshed,
-    /// The disk may be an old one.
-    Doubted,
-    /// The disk is new or has been emptied, so no operator can vouch for it.
-    Blank,
-    /// Only in answers, from format 27: the disk is in doubt, and by its masters' memory the clock may have gone back.
-    Contradicted,
-}
-
-/// What a lane has learned of the time since its node started. The node's other lanes may go by it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CaughtUp {
-    /// It is at least what some group remembered.
-    pub proved: Timestamp,
-    /// And what all nodes did, by the cluster file of this epoch.
-    pub with_all: Option<u32>,
-}
-
 /// What shows that a node's disk or its cluster file is an old one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RollbackEvidence {
@@ -131,10 +106,6 @@ pub struct RollbackEvidence {
     pub is_restored: bool,
     /// The same for a sign of lost writes: its log ended in a bad frame or before the mark, or its folder is a copy.
     pub may_lack_writes: bool,
-    /// How far its masters say that it may have saved the time, or zero if the disk has that. None until enough have answered.
-    pub lost_time: Option<Timestamp>,
-    /// Of any node that they have heard. None until enough have ours.
-    pub highest_offset: Option<Span>,
 }
 
 impl RollbackEvidence {
@@ -294,12 +265,6 @@ pub enum Input<B> {
         group: GroupId,
         order: WriteOffOrder,
     },
-    /// A release of the node's clock, or with `lost` a write-off, for each lane. It holds only under the mark that the operator had read.
-    /// A release is not for a node of which any lane is [blank](SavedTimeTrust::Blank), and is ignored while the [evidence of a rollback forbids it](RollbackEvidence::reason_to_refuse_release).
-    ClockCommand {
-        mark_id: u32,
-        lost: Vec<NodeId>,
-    },
     /// The operator's command to let a replica take transfers again after a [`Breach`].
     Resume {
         group: GroupId,
@@ -356,8 +321,8 @@ pub enum Safeguard {
     FreshReading,
     /// Without it a lane answers from below a time that was proved past.
     Floor,
-    /// Without it a clock that has started or stepped serves after its pause, with any one witness.
-    Joining,
+    /// Without it a lane orders by its clock's interval, and not by its cover.
+    Cover,
     /// Without it a leader's lease is enough to say that a transfer has no outcome.
     LookupRound,
     /// Without it two clocks and a lease are enough for a strong read, and a stamp to deny a wallet.

@@ -229,16 +229,9 @@ pub struct Status {
     pub load: Percent,
     #[serde(skip)]
     pub sickness: Option<Sickness>,
-    /// If its clock has yet to be borne out: the nodes that have not lately agreed with it.
-    pub clock_waits_for: Option<Vec<NodeId>>,
-    /// A step forward that is too great for it to follow.
-    #[serde(skip)]
-    pub clock_leap: Option<meridian_time::Span>,
-    #[serde(skip)]
-    pub memory: super::SavedTimeTrust,
     #[serde(skip)]
     pub rollback_evidence: super::RollbackEvidence,
-    /// For [`Input::ClockCommand`](super::Input::ClockCommand).
+    /// As in [`Config`](super::Config).
     pub mark_id: u32,
     /// By group: the last leader that announced itself, and its term.
     pub leaders: Vec<Option<(NodeId, u64)>>,

@@ -15,11 +15,10 @@ use meridian_model::{
     Currency, Few, Found, GroupId, GroupPlan, Identity, Invalid, Leg, NodeId, Outcome, Page,
     Reason, Scan, Terms, Transfer, WalletId,
 };
-use meridian_time::{Interval, LineId, Monotonic, Span, Timestamp};
+use meridian_time::{Interval, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::ports::{Incarnations, Nonce, SavedTimeTrust, Serial};
-use crate::timing;
+use crate::ports::{Incarnations, Nonce, Serial};
 pub use agreement::*;
 pub use batch::{Batch, Prepare, PrepareHead, Row, Stamped, StampedHead};
 pub use header::FormatTag;
@@ -233,8 +232,10 @@ pub enum Message {
         group: GroupId,
         digests: Box<Digests>,
     },
-    ClockQuestion(ClockQuestion),
-    ClockAnswer(Box<ClockAnswer>),
+    /// From a lane that counts a revoked machine until all nodes have its revocation.
+    WhichEpoch,
+    /// The answer: that of the sender's cluster file.
+    Epoch(u32),
     /// From a lane that may have been restored with an old cluster file: see `Census`.
     Census,
     /// The answer: the epoch of the sender's file, and the groups that its lane has replicas of.
@@ -242,117 +243,11 @@ pub enum Message {
         epoch: u32,
         groups: Vec<GroupId>,
     },
-    /// Before an urgent [`ClockAnswer`], from format 26: a clock had joined on this line, with that cluster file.
-    ServedLine {
-        id: LineId,
-        epoch: u32,
-    },
     /// Before [`Message::Counted`], from format 27, once the sender's masters have answered: the newest epoch that
     /// they have heard of, unless they remember nothing.
     MastersHeard {
         epoch: Option<u32>,
     },
-    /// Before an urgent [`ClockAnswer`], from format 27.
-    ShownExclusion(ShownExclusion),
-}
-
-/// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ClockQuestion {
-    pub run: u64,
-    /// The asker's counter and its reading.
-    pub asked_at: Monotonic,
-    pub asker: Interval,
-    /// The answer goes the same way.
-    pub is_urgent: bool,
-    /// The silent machine that the asker excludes.
-    pub excludes: Option<u32>,
-}
-
-/// What a lane says of its node's [`Exclusion`](crate::ports::Exclusion).
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ExclusionReport {
-    /// The machine that its disk shows as excluded, from when and until when.
-    pub saved: Option<(u32, Timestamp, Timestamp)>,
-    /// That machine, or one that the disk may be about to show.
-    pub in_force: Option<u32>,
-}
-
-/// What the receiver's own disk has shown of an exclusion, in an answer to the sender.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ShownExclusion {
-    pub machine: u32,
-    pub since: Timestamp,
-    pub until: Timestamp,
-    pub joined_with: u32,
-}
-
-/// How far along a line the nodes have come without which no other line can begin.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Support {
-    pub agreed: Timestamp,
-    /// The proof that is on their disks.
-    pub saved: Timestamp,
-}
-
-impl Support {
-    pub fn higher(self, other: Self) -> Self {
-        Self { agreed: self.agreed.max(other.agreed), saved: self.saved.max(other.saved) }
-    }
-
-    pub fn lower(self, other: Self) -> Self {
-        Self { agreed: self.agreed.min(other.agreed), saved: self.saved.min(other.saved) }
-    }
-
-    pub fn up_to(self, time: Timestamp) -> Self {
-        Self { agreed: self.agreed.min(time), saved: self.saved.min(time) }
-    }
-
-    pub fn keeps_joined(self, own: Interval) -> bool {
-        own.latest <= self.agreed + timing::UNSUPPORTED_MAX
-    }
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ClockAnswer {
-    /// It comes back unchanged.
-    pub question: ClockQuestion,
-    /// None in the sender's pause, or below its minimum timestamp.
-    pub reading: Option<Interval>,
-    pub has_joined: bool,
-    /// It has joined without doubt in its present run, though it may have lost support since.
-    pub has_kept_line: bool,
-    pub memory: SavedTimeTrust,
-    pub is_sponsor: bool,
-    /// It knows that time has not stepped back since it last served.
-    pub rules_out_a_step: bool,
-    /// Of the last cluster file with which it had joined.
-    pub joined_with: u32,
-    /// By an operator's command to its sender. The asker may have started since.
-    pub written_off: Vec<NodeId>,
-    pub is_fresh: bool,
-    /// How far other lines that serve may be from its own.
-    pub doubt: Span,
-    pub support: Support,
-    /// Since it was first past its pause and above its minimum timestamp in its present run.
-    pub settled_for: Span,
-    /// Of its cluster file.
-    pub epoch: u32,
-    /// No line can begin by a file that is older than this.
-    pub established: u32,
-    /// From a first lane, to a retired node or while an earlier file is open: the added nodes that it has never answered.
-    pub unmet: Option<Vec<NodeId>>,
-    /// The proof that is on its node's disk.
-    pub saved: Timestamp,
-    pub exclusion: ExclusionReport,
-}
-
-impl ClockAnswer {
-    /// Its reading, if that passes a witness's check.
-    pub fn reading_if_alike(&self, own: Interval) -> Option<Interval> {
-        let asked = self.question.asker;
-        self.reading.filter(|it| it.earliest <= own.latest && asked.earliest <= it.latest)
-    }
 }
 
 /// For a group's leader, though any replica may answer a read at or below its safe time.
@@ -655,7 +550,8 @@ impl Message {
                 | Self::Census
                 | Self::Counted { .. }
                 | Self::MastersHeard { .. }
-                | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })
-        ) && !matches!(self, Self::ClockAnswer(answer) if !answer.question.is_urgent)
+                | Self::WhichEpoch
+                | Self::Epoch(_)
+        )
     }
 }

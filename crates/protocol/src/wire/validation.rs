@@ -27,16 +27,14 @@ impl Message {
             | Self::Digests { group, .. }
             | Self::Replica { group, .. } => group < sharding.groups,
             Self::Counted { ref groups, .. } => groups.iter().all(|&it| it < sharding.groups),
-            Self::ShownExclusion(shown) => shown.since.max(shown.until) <= TIMESTAMP_MAX,
             Self::Alive
             | Self::Census
             | Self::MastersHeard { .. }
             | Self::Ping
             | Self::Hello { .. }
             | Self::Welcome { .. }
-            | Self::ClockQuestion(_)
-            | Self::ClockAnswer(_)
-            | Self::ServedLine { .. }
+            | Self::WhichEpoch
+            | Self::Epoch(_)
             | Self::Witness { .. }
             | Self::Witnessed { .. } => true,
         }

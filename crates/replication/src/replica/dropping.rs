@@ -61,9 +61,7 @@ impl Replica {
         let is_due = |&member: &ReplicaId| {
             let others = self.electorate().filter(|&it| it != member && it != self.id);
             let lag = others.map(|it| self.lag_of(lane, it)).min().unwrap_or(Span::ZERO);
-            let awaited = lane.turn.awaits_exclusion.filter(|_| !is_urgent);
             self.silence_of(lane, member.node()) > after + lag * 2
-                && awaited.is_none_or(|it| lane.turn.other_machine(member.node()) != Some(it))
         };
         let mut due = self.members.all().filter(is_due);
         due.find(|&it| self.has_led_steadily(lane) && self.may_drop(lane, it))

@@ -338,12 +338,6 @@ impl Replica {
             return;
         }
         lane.turn.counters.vouches += 1;
-        // So few commit without us only if the leader has heard them all, and its frame had their proofs.
-        let voters = &self.known_members().voters;
-        let are_current = self.answers.reports(lane.turn.now).any(|it| it.log.term == entry.term);
-        if are_current && voters.contains(&self.id) && voters.len() <= 4 {
-            lane.replication.recovered_with.extend(voters.iter().map(|it| it.node()));
-        }
         if entry.term > self.term() {
             self.raft.raft.become_follower(entry.term, INVALID_ID);
         }

@@ -5,7 +5,7 @@
 //! known, so it is for the engine to refuse a command that would lose one.
 
 use meridian_cluster::write_off::Refusal;
-use meridian_engine::{GroupStatus, Role, SavedTimeTrust};
+use meridian_engine::{GroupStatus, Role};
 use meridian_model::{GroupId, NodeId, generation_of};
 
 use crate::{Fault, Loss, World};
@@ -27,27 +27,6 @@ pub fn play_the_operator(world: &mut World, is_damaged: IsDamaged) {
                 world.inject(Fault::Start { node, loss: Loss::Everything });
             }
         }
-    }
-    let commands = world.node_ids().filter_map(|node| command_for_clock(world, is_damaged, node));
-    Vec::from_iter(commands).into_iter().for_each(|command| world.inject(command));
-}
-
-/// If it waits only for nodes that are gone: `release` where that is true and may help, or else a write-off.
-fn command_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Option<Fault> {
-    let lost = world.lanes_of(node).find_map(|it| it.clock_waits_for);
-    let lost = lost.filter(|all| all.iter().all(|&it| world.is_gone(it)))?;
-    // A node without replicas may have an old disk too, and its log then says that the release was refused.
-    let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group))
-        && world.lanes_of(node).all(|it| it.rollback_evidence.reason_to_refuse_release().is_none());
-    // A good disk has no reason to wait for a node that was retired before it last joined.
-    let retired_in = |&it: &NodeId| world.topology().nodes[usize::from(it)].retired_in;
-    let is_any_drained =
-        lost.iter().filter_map(retired_in).any(|it| it > world.epoch_saved_by(node));
-    match world.lanes_of(node).map(|it| it.memory).max()? {
-        _ if lost.is_empty() => None,
-        SavedTimeTrust::Doubted if is_good => Some(Fault::ClockCommand { node, lost: vec![] }),
-        SavedTimeTrust::Sound | SavedTimeTrust::Refreshed if !is_any_drained => None,
-        _ => Some(Fault::ClockCommand { node, lost }),
     }
 }
 

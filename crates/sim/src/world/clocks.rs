@@ -10,7 +10,7 @@ use meridian_clock::{
     Client, ClientOptions, Drift, Estimate, Master, Moment, Oscillator, Role, SourceOptions,
     reminders,
 };
-use meridian_engine::{Load, PROVED_SAVING, ProvedPast, Reading, SAVING_LATE};
+use meridian_engine::{Load, PROVED_SAVING, ProvedPast, Reading};
 use meridian_model::NodeId;
 use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, LineId, Monotonic, Span, Timestamp};
 
@@ -188,7 +188,6 @@ impl World {
         if self.nodes[usize::from(node)].process.is_some() {
             let (options, counter) = (self.clock_options(node), self.counter(node));
             self.process(node).clock.client.change_sources(options, counter);
-            self.process(node).remembered.note_offset(offset);
             self.poll_masters(node);
         }
     }
@@ -333,24 +332,12 @@ impl World {
         let client =
             &self.nodes[usize::from(node)].process.as_ref().expect("it is up").clock.client;
         let cover = client.cover().map(|it| self.deluded(node, it.project(counter)));
-        Reading {
-            counter,
-            interval,
-            cover,
-            may_witness: client.may_witness(),
-            run: client.run(),
-            load,
-        }
+        Reading { counter, interval, cover, checked_at: client.run().checked_at, load }
     }
 
     /// Zero if the node's disk has no proof.
     pub fn time_saved_by(&self, node: NodeId) -> Timestamp {
         self.nodes[usize::from(node)].saved_past.0.time
-    }
-
-    /// Of the last cluster file with which it had joined.
-    pub fn epoch_saved_by(&self, node: NodeId) -> u32 {
-        self.nodes[usize::from(node)].saved_past.0.epoch
     }
 
     pub(super) fn keep_proved_past(&mut self, id: NodeId, proof: ProvedPast) {
@@ -362,11 +349,9 @@ impl World {
             );
         }
         let lanes = self.process(id).lanes.iter().map(|it| it.engine.proved_past());
-        let ProvedPast { mark_id, whole_at, .. } = lanes.fold(proof, ProvedPast::beside);
-        let proof = ProvedPast { mark_id, whole_at, ..proof };
+        let proof = lanes.fold(proof, ProvedPast::beside);
         let node = &mut self.nodes[usize::from(id)];
-        let is_due = self.now >= node.saved_past.1 || proved > node.saved_past.0.time + SAVING_LATE;
-        if is_due && self.now >= node.disk_stalled_until {
+        if self.now >= node.saved_past.1.max(node.disk_stalled_until) {
             node.saved_past = (node.saved_past.0.followed_by(proof), self.now + PROVED_SAVING);
             let (saved, mark) = (node.saved_past.0, &mut self.process(id).mark);
             mark.past = mark.past.followed_by(saved);

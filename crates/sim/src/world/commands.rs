@@ -1,7 +1,7 @@
 //! An operator's `release`, and the check that a
 //! replica acts only when it is named, and says that it has acted only if it has.
 
-use meridian_engine::{GroupStatus, Input, Release, SavedTimeTrust};
+use meridian_engine::{GroupStatus, Input, Release};
 use meridian_model::{Endpoint, GroupId, NodeId};
 
 use super::{Event, World};
@@ -12,7 +12,6 @@ use crate::{Check, Violation};
 impl World {
     /// As the command does it: the replica's view is read now, and the release then makes its way.
     pub(super) fn release(&mut self, node: NodeId, group: GroupId) {
-        self.say_to_clock(node, vec![]);
         let replica = self.replicas_on(node).into_iter().find(|it| it.group == group);
         let Some(replica) = replica.filter(|_| self.is_running(node)) else { return };
         let commands = &mut self.nodes[usize::from(node)].commands;
@@ -36,20 +35,6 @@ impl World {
         }
         if until <= self.now || is_repeated {
             self.deliver(to, input());
-        }
-    }
-
-    pub(super) fn say_to_clock(&mut self, node: NodeId, lost: Vec<NodeId>) {
-        let mark_id = self.lanes_of(node).next().map(|it| it.mark_id);
-        let Some(mark_id) = mark_id.filter(|_| self.is_running(node)) else { return };
-        if lost.is_empty() && self.lanes_of(node).any(|it| it.memory == SavedTimeTrust::Blank) {
-            return;
-        }
-        for lane in 0..self.shape.lanes {
-            self.deliver(
-                Endpoint { node, lane },
-                Input::ClockCommand { mark_id, lost: lost.clone() },
-            );
         }
     }
 

@@ -339,11 +339,6 @@ pub enum Fault {
         node: NodeId,
         group: GroupId,
     },
-    /// A release or a write-off for the node's clock alone. Those for its replicas include it.
-    ClockCommand {
-        node: NodeId,
-        lost: Vec<NodeId>,
-    },
 }
 
 impl World {
@@ -527,7 +522,6 @@ impl World {
             Fault::WriteOff { groups, lost } => self.write_off(&Request { lost, groups }),
             Fault::InterruptWriteOffs => self.interrupt_write_offs(),
             Fault::Release { node, group } => self.release(node, group),
-            Fault::ClockCommand { node, lost } => self.say_to_clock(node, lost),
             Fault::LateCommands { node, length, is_repeated } => {
                 self.nodes[usize::from(node)].late_words = (now + length, is_repeated);
             }

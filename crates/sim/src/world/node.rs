@@ -139,7 +139,7 @@ impl World {
         let topology = own_file.unwrap_or_else(|| self.topology.clone());
         let disk = self.nodes[usize::from(id)].disk.clone();
         let mut stored = disk.open(&self.wanted_on(id));
-        let (counter, mark) = (self.counter(id), self.take_mark(id));
+        let mark = self.take_mark(id);
         let past = mark.past_or(self.nodes[usize::from(id)].saved_past.0);
         let nonces = self.check_nonces(id);
         let has_forked = self.is_fork_recorded(id);
@@ -158,7 +158,7 @@ impl World {
             let own: Vec<_> = own.collect();
             let tails = Tails::of(&own);
             let mut engine = Engine::new(config, disk.clone(), own);
-            engine.recall_past(past, counter);
+            engine.recall_past(past);
             nonces.iter().filter(|it| it.0.0 == lane).for_each(|it| engine.restore_nonces(*it.1));
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
                 engine.remove_safeguard(safeguard);
@@ -179,8 +179,7 @@ impl World {
         };
         let lanes = (0..self.shape.lanes).map(lane).collect();
         let (clock, now) = (self.new_clock(id), self.now);
-        let mut remembered = Remembered::new(("", id), topology.epoch, past, self.rememberers(), 0);
-        remembered.note_offset(self.nodes[usize::from(id)].time_offset);
+        let remembered = Remembered::new(("", id), topology.epoch, past, self.rememberers(), 0);
         let node = &mut self.nodes[usize::from(id)];
         (node.starts, node.is_gone) = (node.starts + 1, false);
         node.life = node.starts;
@@ -258,12 +257,7 @@ impl World {
         let reading = self.read_clock(me.node, load);
         self.serve_mark(me);
         let commands = self.status_before_commands(me);
-        let saved_past = self.nodes[usize::from(me.node)].saved_past.0;
-        let caught_up = self.process(me.node).lanes.iter().filter_map(|it| it.engine.caught_up());
-        let caught_up = caught_up.max_by_key(|it| it.with_all);
         let (lane, mut effects) = (self.lane(me), Vec::new());
-        lane.engine.note_saved_past(saved_past);
-        caught_up.inspect(|&it| lane.engine.note_caught_up(it));
         let had_input = !lane.inbox.is_empty();
         (0..4).for_each(|_| _ = lane.engine.read_in_bulk());
         let wait = lane.engine.turn(reading, lane.inbox.drain(..), &mut effects);

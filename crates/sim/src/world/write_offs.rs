@@ -41,10 +41,8 @@ impl World {
             is_running: true,
             began: self.now,
         });
-        match &run {
-            Ok(_) if request.lost.is_empty() => {}
-            Ok(_) => self.node_ids().for_each(|it| self.say_to_clock(it, request.lost.clone())),
-            Err(refusal) => self.narrate(format_args!("the write-off is refused: {refusal:?}")),
+        if let Err(refusal) = &run {
+            self.narrate(format_args!("the write-off is refused: {refusal:?}"));
         }
         self.write_offs.push(run);
         self.step_write_off(number);

@@ -160,7 +160,7 @@ mod tests {
     struct Asker(mpsc::Sender<(String, Reminder)>);
 
     impl Reminding for Asker {
-        fn reminders(&self, _: Monotonic) -> Option<([Reminder; 4], Vec<String>)> {
+        fn reminders(&self, _: Monotonic) -> Option<([Reminder; 2], Vec<String>)> {
             Some(([Reminder::default(); 4], vec!["a".into(), "b".into()]))
         }
 

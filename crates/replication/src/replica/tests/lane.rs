@@ -18,7 +18,7 @@ pub struct Lane {
 impl Lane {
     pub fn new(config: Config) -> Self {
         let mut turn = Turn::new(config);
-        let (peers, clock) = (Peers::new(&mut turn), Err(ClockRefusal::NotJoined));
+        let (peers, clock) = (Peers::new(&mut turn), Err(ClockRefusal::Unsynchronised));
         Self { turn, peers, replication: Replication::default(), clock }
     }
 
