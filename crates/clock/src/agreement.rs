@@ -4,7 +4,7 @@
 //! true time; likewise for the upper ends. That needs no majority and no guess at who is lying. A
 //! silent master is an infinite interval and moves neither end, so `f` never shrinks.
 
-use meridian_time::{Interval, Timestamp};
+use meridian_time::{Interval, Span, Timestamp};
 
 /// The most sources that one clock follows. It keeps the agreement off the heap.
 pub const SOURCES_MAX: usize = 32;
@@ -30,6 +30,21 @@ pub fn agree(heard: &[Interval], liars: usize) -> Agreement {
     } else {
         Agreement::Impossible
     }
+}
+
+/// The narrowest interval whose ends `quorum` of those `heard` each bear out.
+pub(crate) fn agreed_by(quorum: usize, heard: &[Interval]) -> Option<Interval> {
+    match agree(heard, quorum - 1) {
+        Agreement::Within(interval) => Some(interval),
+        Agreement::TooFew | Agreement::Impossible => None,
+    }
+}
+
+/// The offset nearest to zero that the honest ones among these masters allow.
+pub(crate) fn agreed_offset(offsets: impl Iterator<Item = Span>, liars: usize) -> Span {
+    let points: Vec<_> = offsets.map(|it| Interval::point(Timestamp::ZERO + it)).collect();
+    let range = agreed_by(liars.max(points.len() / 2) + 1, &points);
+    range.map_or(Span::ZERO, |it| Timestamp::ZERO.clamp(it.earliest, it.latest) - Timestamp::ZERO)
 }
 
 fn nth_smallest(heard: &[Interval], n: usize, end: impl Fn(&Interval) -> Timestamp) -> Timestamp {

@@ -3,6 +3,7 @@
 //! Invariant: if an estimate held true time at its anchor, and the counter has since run within
 //! its [`Drift`] of the true rate, every projection of it holds true time too.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Span};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +14,9 @@ pub(crate) const SLEW_PPM: i64 = 100;
 
 /// How far a healthy counter's rate may be from that of true time, which depends on who keeps it.
 /// It is held as the counted nanoseconds in which the error can grow by one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct Drift(u32);
 
 impl Drift {
@@ -24,6 +27,9 @@ impl Drift {
     /// A standby lets a faulty reference pass at up to [`Self::BETWEEN_REFERENCES`] from its own
     /// rate, and a node may drift the opposite way to that standby.
     pub const UNDER_REFERENCES: Self = Self::ppm(4 * DRIFT_PPM_MAX + SLEW_PPM);
+
+    /// A master's clock follows its own counter, and slews on top of that.
+    pub const UNDER_MASTERS: Self = Self::ppm(2 * DRIFT_PPM_MAX + crate::master::SLEW_PPM);
 
     /// A slow counter under-counts its own age, so the worst error over `d` counted nanoseconds is
     /// `d * ppm / (1e6 - ppm)`, a little more than `d * ppm / 1e6`. Truncating rounds toward doubt.
@@ -48,7 +54,9 @@ impl Drift {
 }
 
 /// True time was within `interval` when the local counter read `at`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct Estimate {
     pub at: Monotonic,
     pub interval: Interval,
@@ -92,6 +100,10 @@ pub(crate) fn gap(base: Interval, other: Interval) -> Option<Span> {
     } else {
         None
     }
+}
+
+pub(crate) fn is_narrow(interval: Interval) -> bool {
+    interval.error_bound() <= ERROR_BOUND_MAX
 }
 
 /// What two sound intervals say together, unless they contradict each other.

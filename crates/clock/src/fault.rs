@@ -3,7 +3,7 @@
 use meridian_time::Span;
 use serde::{Deserialize, Serialize};
 
-/// The first four act on any process's [`Oscillator`](crate::Oscillator), and the next five on a
+/// The first four act on any process's [`Oscillator`](crate::Oscillator), and the next six on a
 /// [`Master`](crate::Master).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -18,6 +18,8 @@ pub enum Fault {
     Freeze(Span),
     /// The master ignores its reference, is wrong by most of this much, and says so.
     LoseReference(Span),
+    /// What the master hears from its source is off by this much, until the next such fault.
+    Step(Span),
     Lie(Lie),
     /// The master stays honest, but its intervals are this much wider.
     Widen(Span),
@@ -53,7 +55,7 @@ pub enum FaultSyntax {
 }
 
 impl Fault {
-    pub const KINDS: &str = "drift, jump, stall, freeze, lose-reference, lie, lie-narrow, \
+    pub const KINDS: &str = "drift, jump, stall, freeze, lose-reference, step, lie, lie-narrow, \
                              lie-slide, lie-split, widen, queue, slow, new-generation and heal";
 
     /// Reads the command line's `KIND [AMOUNT]`, such as `jump -3s` or `drift 150ppm`.
@@ -74,6 +76,7 @@ impl Fault {
             "freeze" => Self::Freeze(length()?),
             "lose-reference" if amount.is_none() => Self::LoseReference(Span::ZERO),
             "lose-reference" => Self::LoseReference(length()?),
+            "step" => Self::Step(signed()?),
             "lie" => Self::Lie(Lie::Offset(signed()?)),
             "lie-narrow" => Self::Lie(Lie::Narrow(signed()?)),
             "lie-slide" => Self::Lie(Lie::Slide { ppb: ppb()? }),

@@ -8,21 +8,29 @@
 //! [`mod@reference`] (where time comes from when there are no real time servers).
 
 pub mod agreement;
-mod client;
+pub mod client;
 mod estimate;
 mod fault;
-mod master;
+pub mod follower;
+pub mod master;
+mod message;
 pub mod ntp;
+mod old_client;
+mod old_master;
 mod oscillator;
+pub mod planted;
 pub mod protection;
+mod quorums;
 pub mod reference;
 pub mod reminders;
+mod requests;
 mod signed;
 
-pub use client::{
-    Client, ClientOptions, Diagnostics, Doubt, Role, SourceDiagnostics, SourceOptions,
-};
 pub use estimate::{DRIFT_PPM_MAX, Drift, Estimate};
 pub use fault::{Fault, FaultSyntax, Lie, parse_span};
-pub use master::{Master, Moment, SOURCE_POLL};
+pub use old_client::{
+    Client, ClientOptions, Diagnostics, Doubt, Role, SourceDiagnostics, SourceOptions,
+};
+pub use old_master::{Master, Moment, SOURCE_POLL};
 pub use oscillator::Oscillator;
+pub use quorums::Quorums;

@@ -45,6 +45,6 @@ impl Inquiry {
     }
 
     pub fn decode(datagram: &[u8], key: Option<&Key>) -> Option<Self> {
-        signed::decode(ABOUT_PROTECTION, datagram, key)
+        signed::decode(ABOUT_PROTECTION, datagram, key).ok()
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::BorshDeserialize;
-use meridian_time::Reminder;
+use meridian_time::{Reminder, Timestamp};
 
 use crate::ntp::{Datagram, HEADER_LEN, Key};
 
@@ -90,6 +90,12 @@ impl Counts {
             Reminder { id, ..Reminder::default() }.subject() == Reminder::TIME_CEILING
         });
         Self { recent: BTreeMap::new(), older, ceilings }
+    }
+
+    /// Above every saved time that the last process had heard of.
+    pub(crate) fn ceiling(&self) -> Timestamp {
+        let highest = self.ceilings.values().max().copied().unwrap_or(0);
+        Timestamp::from_nanos(highest.try_into().unwrap_or(0))
     }
 
     /// Returns the answer, and for a saved time also the ceiling.

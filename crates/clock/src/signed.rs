@@ -4,10 +4,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::ntp::{Key, TRAILER_LEN};
+use crate::ntp::{Key, Reject, TRAILER_LEN};
 
 pub(crate) const BETWEEN_REFERENCES: u8 = 1;
 pub(crate) const ABOUT_PROTECTION: u8 = 2;
+pub(crate) const QUESTION: u8 = 3;
+pub(crate) const ANSWER: u8 = 4;
 
 pub(crate) fn encode(kind: u8, body: &impl BorshSerialize, key: Option<&Key>) -> Vec<u8> {
     let mut bytes = borsh::to_vec(&(kind, body)).expect("a vector takes any bytes");
@@ -21,12 +23,12 @@ pub(crate) fn decode<T: BorshDeserialize>(
     kind: u8,
     datagram: &[u8],
     key: Option<&Key>,
-) -> Option<T> {
-    let signed = datagram.len().checked_sub(key.map_or(0, |_| TRAILER_LEN))?;
+) -> Result<T, Reject> {
+    let signed = datagram.len().checked_sub(key.map_or(0, |_| TRAILER_LEN)).ok_or(Reject::Short)?;
     let (message, trailer) = datagram.split_at(signed);
-    let body = message.strip_prefix(&[kind])?;
+    let body = message.strip_prefix(&[kind]).ok_or(Reject::Malformed)?;
     if key.is_some_and(|key| !key.signed(message, trailer)) {
-        return None;
+        return Err(Reject::WrongKey);
     }
-    borsh::from_slice(body).ok()
+    borsh::from_slice(body).map_err(|_| Reject::Malformed)
 }

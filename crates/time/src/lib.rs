@@ -116,6 +116,17 @@ impl Span {
         self.0 / 1_000
     }
 
+    #[must_use]
+    pub const fn abs(self) -> Self {
+        Self(self.0.saturating_abs())
+    }
+
+    /// So many millionths of it, rounded toward zero.
+    #[must_use]
+    pub const fn ppm(self, millionths: i64) -> Self {
+        Self((self.0 as i128 * millionths as i128 / 1_000_000) as i64)
+    }
+
     /// A negative span becomes zero.
     pub fn to_duration(self) -> Duration {
         Duration::from_nanos(self.0.max(0) as u64)
@@ -168,6 +179,19 @@ impl Interval {
     #[must_use]
     pub fn hull(self, other: Self) -> Self {
         Self { earliest: self.earliest.min(other.earliest), latest: self.latest.max(other.latest) }
+    }
+
+    pub fn point(time: Timestamp) -> Self {
+        Self { earliest: time, latest: time }
+    }
+
+    pub fn middle(self) -> Timestamp {
+        self.earliest + self.error_bound()
+    }
+
+    #[must_use]
+    pub fn shifted(self, by: Span) -> Self {
+        Self { earliest: self.earliest + by, latest: self.latest + by }
     }
 
     #[must_use]

@@ -7,7 +7,7 @@ use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span};
 use serde::{Deserialize, Serialize};
 
 use super::Client;
-use super::source::{Claim, Source};
+use super::source::Source;
 use crate::estimate::gap;
 use crate::ntp::Dropped;
 
@@ -19,15 +19,13 @@ pub struct Diagnostics {
     /// The agreement aged to now, even if it is too wide to serve. Never use it as a reading.
     pub agreed: Option<Interval>,
     pub error_bound: Option<Span>,
+    /// What the ledger orders by.
+    pub cover: Option<Interval>,
+    /// How far the masters' time is ahead of their sources'.
+    pub offset: Span,
     pub liars: usize,
     /// How often the clock has dropped its samples, having found itself broken or been told so.
     pub resyncs: u64,
-    /// How often the agreement has left its line: all sources stepped, or the counter slipped.
-    pub steps: u64,
-    /// How far the new line was above the old, or below if negative, at the least.
-    pub last_step: Option<Span>,
-    /// What is left of the pause after a step. It is long if that undid a far step forward.
-    pub pause_left: Span,
     pub dropped: Dropped,
     pub sources: Vec<SourceDiagnostics>,
 }
@@ -39,6 +37,8 @@ pub struct SourceDiagnostics {
     pub offset: Option<Span>,
     /// Half the width of its interval.
     pub error_bound: Option<Span>,
+    /// How far it last said that it is ahead of its source.
+    pub booked: Option<Span>,
     /// What it last said of its own error.
     pub stated_bound: Option<Span>,
     /// Of the last exchange, less the time that the master held the request.
@@ -63,10 +63,6 @@ pub enum Doubt {
     LostReference,
     ContradictsItself,
     TooWide,
-    Denied,
-    RateLimited {
-        every: Span,
-    },
 }
 
 impl fmt::Display for Doubt {
@@ -78,31 +74,23 @@ impl fmt::Display for Doubt {
             Self::Disagrees { by } => write!(f, "misses the agreed time by {by}"),
             Self::LostReference => f.write_str("says that it has lost its reference"),
             Self::ContradictsItself => f.write_str("contradicts its own answers"),
-            Self::Denied => f.write_str("has denied access, and is not asked until a restart"),
-            Self::RateLimited { every } => write!(f, "limits our rate, and is asked every {every}"),
             Self::TooWide => write!(f, "is less sure than {ERROR_BOUND_MAX}"),
         }
     }
 }
 
 impl Client {
-    /// The highest with which a source last told the time.
-    pub fn source_stratum(&self) -> u8 {
-        self.sources.iter().map(|it| it.stratum).max().unwrap_or(0)
-    }
-
     pub fn diagnostics(&self, now: Monotonic) -> Diagnostics {
-        let agreed = self.estimate.map(|estimate| estimate.project(now));
+        let agreed = self.agreed.map(|it| it.estimate.project(now));
         let since = now - self.options.window();
         Diagnostics {
             serving: self.read(now).is_ok(),
             agreed,
             error_bound: agreed.map(Interval::error_bound),
+            cover: self.read(now).ok().map(|it| it.cover),
+            offset: self.agreed.map_or(Span::ZERO, |it| it.offset),
             liars: self.options.liars,
             resyncs: self.resyncs,
-            steps: self.steps,
-            last_step: self.last_step,
-            pause_left: self.pause_ends.map_or(Span::ZERO, |end| (end - now).max(Span::ZERO)),
             dropped: self.dropped,
             sources: self.sources.iter().map(|s| describe(s, agreed, since, now)).collect(),
         }
@@ -117,30 +105,30 @@ fn describe(
     now: Monotonic,
 ) -> SourceDiagnostics {
     let recent = |at: Option<Monotonic>| at.is_some_and(|at| at >= since);
-    let claim = source.last_answer.filter(|(at, _)| *at >= since).map(|(_, claim)| claim);
-    let interval = claim.and(source.interval(now));
+    let said = source.last_answer.filter(|(at, _)| *at >= since).map(|(_, said)| said);
+    let interval = said.and(source.intervals(now)).map(|[interval, ..]| interval);
     let both = agreed.zip(interval);
     let error_bound = interval.map(Interval::error_bound);
-    let doubt = match (claim, both.and_then(|(agreed, own)| gap(agreed, own))) {
-        (Some(Claim::Unsynchronised), _) => Some(Doubt::Unsynchronised),
+    let doubt = match (said, both.and_then(|(agreed, own)| gap(agreed, own))) {
+        (Some(None), _) => Some(Doubt::Unsynchronised),
         (_, Some(by)) => Some(Doubt::Disagrees { by }),
-        (Some(Claim::Holdover), _) => Some(Doubt::LostReference),
+        (Some(Some(time)), _) if time.has_lost_source => Some(Doubt::LostReference),
         _ if recent(source.contradicted_itself_at) => Some(Doubt::ContradictsItself),
         (None, _) if recent(source.wrong_key_at) => Some(Doubt::WrongKey),
         (None, _) => Some(Doubt::Silent),
         _ if error_bound > Some(ERROR_BOUND_MAX) => Some(Doubt::TooWide),
         _ => None,
     };
-    let middle = |interval: Interval| interval.earliest + interval.error_bound();
     SourceDiagnostics {
         name: source.options.name.clone(),
-        offset: both.map(|(agreed, own)| middle(own) - middle(agreed)),
+        offset: both.map(|(agreed, own)| own.middle() - agreed.middle()),
         error_bound,
-        stated_bound: source.stated_bound,
+        booked: source.last_time().map(|it| it.offset),
+        stated_bound: source.last_time().map(|it| it.interval.error_bound()),
         round_trip: source.round_trip,
         last_answer_ago: source.last_answer.map(|(at, _)| now - at),
-        requests: source.requests,
-        answers: source.answers,
-        doubt: source.restraint.doubt().or(doubt),
+        requests: source.asked,
+        answers: source.answered,
+        doubt,
     }
 }

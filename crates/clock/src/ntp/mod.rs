@@ -200,6 +200,53 @@ impl Packet {
     }
 }
 
+/// The answer of a plain NTP server, whose times are each within `bound` of true time.
+pub fn serve(
+    request: &[u8],
+    key: Option<&Key>,
+    arrived: Timestamp,
+    leaves: Timestamp,
+    bound: Span,
+) -> Option<Datagram> {
+    answer(request, key, Some((arrived, leaves, bound))).ok()
+}
+
+/// Without `times`, or with ones that the wire cannot hold, it says that it does not know the time.
+pub(crate) fn answer(
+    request: &[u8],
+    key: Option<&Key>,
+    times: Option<(Timestamp, Timestamp, Span)>,
+) -> Result<Datagram, Reject> {
+    let request = Packet::decode(request, key)?;
+    if request.mode != Mode::Client {
+        return Err(Reject::Unsolicited);
+    }
+    let blank = Packet {
+        leap: LEAP_UNSYNCHRONISED,
+        version: request.version,
+        mode: Mode::Server,
+        poll: request.poll,
+        // About a microsecond, which clients add to the bound. It covers every rounding to nanoseconds.
+        precision: -20,
+        reference_id: *b"INIT",
+        origin: request.transmit,
+        ..Packet::default()
+    };
+    let wire = |time| WireTime::can_hold(time).then(|| WireTime::from(time));
+    let stamped = times.and_then(|(arrived, leaves, bound)| {
+        Some(Packet {
+            leap: LEAP_NONE,
+            stratum: 1,
+            root_dispersion: WireSpan::covering(bound)?,
+            reference_id: *b"MRDN",
+            receive: wire(arrived)?,
+            transmit: wire(leaves)?,
+            ..blank
+        })
+    });
+    Ok(stamped.unwrap_or(blank).encode(key))
+}
+
 /// When the leap second comes that this indicator announces at `time`. Some servers warn for a whole month,
 /// which only ends a holdover at each midnight.
 pub(crate) fn leap_due(indicator: u8, time: Timestamp) -> Option<Timestamp> {

@@ -70,6 +70,6 @@ impl Message {
     }
 
     pub fn decode(datagram: &[u8], key: Option<&Key>) -> Option<Self> {
-        signed::decode(BETWEEN_REFERENCES, datagram, key)
+        signed::decode(BETWEEN_REFERENCES, datagram, key).ok()
     }
 }

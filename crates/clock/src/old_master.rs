@@ -97,6 +97,7 @@ impl Master {
             Fault::Slow(delay) => self.faults.slow = delay,
             Fault::Heal => self.faults = Faults::default(),
             Fault::Drift { .. }
+            | Fault::Step(_)
             | Fault::Jump(_)
             | Fault::Stall(_)
             | Fault::Freeze(_)

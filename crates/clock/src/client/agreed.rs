@@ -1,0 +1,66 @@
+//! A clock's newest agreement: all that a reader on another thread needs.
+
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
+
+use crate::{Drift, Estimate};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reading {
+    /// It holds true time plus the offset.
+    pub interval: Interval,
+    /// It holds `interval`. No right clock's cover is ever wholly below an earlier one, so the ledger orders by this.
+    pub cover: Interval,
+    /// How far the masters' time is ahead of their sources', which have stepped.
+    pub offset: Span,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Agreed {
+    pub estimate: Estimate,
+    pub offset: Span,
+    /// How far the cover reaches below and above the interval.
+    pub(super) reach: (Span, Span),
+    /// From then on its masters may have set their clocks.
+    pub(super) expires: Monotonic,
+}
+
+impl Agreed {
+    pub const WORDS: usize = 7;
+
+    #[inline]
+    pub fn read(self, now: Monotonic) -> Result<Reading, ClockRefusal> {
+        let interval = self.estimate.read(now)?;
+        if now >= self.expires {
+            return Err(ClockRefusal::Unsynchronised);
+        }
+        let (earliest, latest) = (interval.earliest - self.reach.0, interval.latest + self.reach.1);
+        Ok(Reading { interval, cover: Interval { earliest, latest }, offset: self.offset })
+    }
+
+    /// For publishing through atomics.
+    pub fn to_words(self) -> [i64; Self::WORDS] {
+        let Self { estimate: Estimate { at, interval, .. }, offset, reach, expires } = self;
+        [
+            at.as_nanos(),
+            interval.earliest.as_nanos(),
+            interval.latest.as_nanos(),
+            offset.as_nanos(),
+            reach.0.as_nanos(),
+            reach.1.as_nanos(),
+            expires.as_nanos(),
+        ]
+    }
+
+    #[inline]
+    pub fn from_words(words: [i64; Self::WORDS]) -> Self {
+        let [at, earliest, latest, offset, below, above, expires] = words;
+        let [earliest, latest] = [earliest, latest].map(Timestamp::from_nanos);
+        let (at, interval) = (Monotonic::from_nanos(at), Interval { earliest, latest });
+        Self {
+            estimate: Estimate { at, interval, drift: Drift::UNDER_MASTERS },
+            offset: Span::from_nanos(offset),
+            reach: (Span::from_nanos(below), Span::from_nanos(above)),
+            expires: Monotonic::from_nanos(expires),
+        }
+    }
+}

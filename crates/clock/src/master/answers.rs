@@ -1,0 +1,135 @@
+//! What a master says to nodes, to other masters and to plain NTP clients.
+
+use meridian_time::{Interval, Monotonic, Reminder, Span};
+
+use super::{Master, SLEW_PPM, Stage, Status};
+use crate::estimate::is_narrow;
+use crate::message::{Answer, Question, Report, Time, Witness};
+use crate::ntp::{self, Reject};
+use crate::planted::Mistake;
+use crate::signed::{self, ANSWER, QUESTION};
+use crate::{DRIFT_PPM_MAX, Drift, Estimate, reminders};
+
+impl Master {
+    /// Takes any datagram that had arrived on its port by `received`, and gives the answer, which must
+    /// leave after `now`. `client` is any number that tells clients apart. Only a two-faced liar looks at it.
+    pub fn receive(
+        &mut self,
+        datagram: &[u8],
+        client: u64,
+        received: Monotonic,
+        now: Monotonic,
+    ) -> Option<Vec<u8>> {
+        let received = received.min(now);
+        let answer = if datagram.first() == Some(&ANSWER) {
+            self.hear_peer(datagram, received).map(|()| None)
+        } else {
+            self.answer(datagram, client, received, now).map(Some)
+        };
+        let answer = answer.inspect_err(|&reject| self.dropped.count(reject)).ok()??;
+        self.answered += 1;
+        Some(answer)
+    }
+
+    fn answer(
+        &mut self,
+        datagram: &[u8],
+        client: u64,
+        received: Monotonic,
+        now: Monotonic,
+    ) -> Result<Vec<u8>, Reject> {
+        let key = self.options.key.as_ref();
+        if let Some(question) = reminders::decode_question(datagram, key) {
+            let answer = self.remember(question);
+            return Ok(reminders::encode_answer(answer, self.options.key.as_ref()).to_vec());
+        }
+        let left = (now - self.faults.slow).max(received);
+        let said = |at: Monotonic, interval| {
+            let it = Estimate { at: now, interval, drift: Drift::UNDER_MASTERS };
+            self.faults.distort(it.project(at), client, now)
+        };
+        if datagram.first() != Some(&QUESTION) {
+            let times = self.time(now).map(|time| {
+                let [a, b] = [received, left].map(|at| said(at, time.interval));
+                let bound = a.error_bound().max(b.error_bound());
+                (a.middle() - time.offset, b.middle() - time.offset, bound)
+            });
+            return Ok(ntp::answer(datagram, key, times)?.to_vec());
+        }
+        let Question { nonce, wants_report } = signed::decode(QUESTION, datagram, key)?;
+        let time = if wants_report { None } else { self.time(now) };
+        let time = time.map(|it| it.map(|it| said(left, it)));
+        let report = wants_report.then(|| self.report(now).map(|it| said(left, it)));
+        Ok(signed::encode(ANSWER, &Answer { nonce, held: left - received, time, report }, key))
+    }
+
+    fn remember(&mut self, question: Reminder) -> Reminder {
+        let (answer, ceiling) = self.counts.hear(question);
+        self.unsaved_count = Some(reminders::record(answer.id, answer.count));
+        let lasting = ceiling.unwrap_or(answer);
+        let record = reminders::record(lasting.id, lasting.count).1;
+        if let Some(place) = lasting.place_on_disk().filter(|&it| self.on_disk[it].0 != record) {
+            self.on_disk[place] = (record, true);
+        }
+        answer
+    }
+
+    /// Its clock, while that is below the ceiling on its disk.
+    fn serving_clock(&self, now: Monotonic) -> Option<Interval> {
+        self.line?.read(now).filter(|it| it.latest <= self.durable.0)
+    }
+
+    fn time(&self, now: Monotonic) -> Option<Time> {
+        let interval = self.interval(self.serving_clock(now)?, now);
+        let others = self.source.across_offsets(now);
+        let others = others.filter(|_| !self.planted.is(Mistake::TrustsOffset));
+        let across_offsets = others.unwrap_or(interval).hull(interval);
+        let (below, above) = self.peers_reach;
+        let peers =
+            Interval { earliest: interval.earliest - below, latest: interval.latest + above };
+        Some(Time {
+            interval,
+            across_offsets,
+            cover: self.source.cover(now).unwrap_or(peers).hull(across_offsets),
+            offset: self.source.offset,
+            has_lost_source: self.faults.lost_reference.is_some()
+                || self.options.has_source && self.source.blindness(now).is_none(),
+        })
+    }
+
+    pub fn status(&self, now: Monotonic) -> Status {
+        Status {
+            stage: if self.serving_clock(now).is_some() { Stage::Serving } else { self.stage },
+            offset: self.source.offset,
+            is_absorbing: self.is_absorbing,
+            has_source: self.source.blindness(now).is_some(),
+            ceiling: self.durable.0,
+        }
+    }
+
+    pub(super) fn report(&self, now: Monotonic) -> Report {
+        let live = self.live_line(now).and_then(|it| it.read(now));
+        let source = self.source.narrow_time(now).map(|it| it.shifted(self.source.offset));
+        let witness = self.line.filter(|_| self.is_witness).and_then(|line| {
+            let clock = line.read(now)?;
+            let unheard = (clock.latest - self.ceiling).max(Span::ZERO);
+            let time = if self.options.has_source { source? } else { clock };
+            let lag = unheard.ppm(2 * (DRIFT_PPM_MAX + SLEW_PPM));
+            is_narrow(time).then(|| Witness { time, served_at: self.served_at(), lag })
+        });
+        let is_ready = now >= self.quiet_from && (source.is_some() || !self.options.has_source);
+        let proposed = self.proposal.map(|it| it.time.project(now));
+        Report {
+            status: self.status(now),
+            is_live: live.is_some(),
+            is_quiet: live.is_none() && is_ready,
+            has_served: self.has_served(),
+            floor: self.floor(),
+            restarted: self.durable.1,
+            blindness: self.source.blindness(now),
+            time: live.map(|it| self.interval(it, now)).or(proposed),
+            witness,
+            wish: self.wish.map(|it| it.project(now)),
+        }
+    }
+}

@@ -1,0 +1,357 @@
+//! A time master, whose clock never goes back, whatever its source does.
+//!
+//! 1. Its clock only slews (`line`), toward its source plus an offset, or else toward its peers (`steering`).
+//! 2. A step of its source is booked in that offset, which is then given back slowly (`source`).
+//! 3. Its interval holds both its clock and its source's time plus the offset (`answers`).
+//! 4. It answers only below a ceiling on its disk, which rises only while a quorum is near.
+//! 5. It sets its clock only after a silence, and only above its ceiling (`setting`).
+//!
+//! The driver's duties:
+//! 1. Call [`Master::tick`] when that asks for it, and then send what [`Master::poll_transmit`] gives.
+//! 2. Pass each datagram to [`Master::receive`], and each sample of the source to [`Master::hear_source`].
+//! 3. Write and sync what [`Master::unsaved`] gives, one at a time, and then call [`Master::saved`].
+
+mod answers;
+mod faults;
+mod line;
+mod peers;
+mod saved;
+mod setting;
+mod source;
+mod status;
+mod steering;
+
+use meridian_time::{Interval, Monotonic, Reminder, Span, Timestamp};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::agreement::SOURCES_MAX;
+use crate::client::SAMPLE_LIFE;
+use crate::estimate::{gap, is_narrow};
+use crate::ntp::{Dropped, Key};
+use crate::planted::{Mistake, Planted};
+use crate::reminders::{self, Counts};
+use crate::{Estimate, Fault};
+use faults::Faults;
+use line::Line;
+pub use line::SLEW_PPM;
+use peers::Link;
+use saved::Running;
+pub use saved::Saved;
+use setting::Proposal;
+use source::Source;
+pub use status::{Stage, Status, ask_status, decode_status};
+pub use steering::ABSORB_PPM;
+
+/// How far the ceiling is raised above the clock.
+pub const AHEAD: Span = Span::from_secs(3);
+/// After so long no node has a sample left, however its counter drifts.
+pub const QUIET: Span = SAMPLE_LIFE.ppm(1_050_000);
+/// Masters whose intervals come this close keep the same time.
+const NEAR: Span = Span::from_millis(5);
+
+const TICK: Span = Span::from_millis(100);
+/// While it starts, or seeks a time together with others.
+const QUICK_TICK: Span = Span::from_millis(15);
+const FAR_POLL: Span = Span::from_millis(900);
+
+#[derive(Clone, Debug)]
+pub struct Peer {
+    pub name: String,
+    pub region: u16,
+    /// The one that we ask it with.
+    pub key: Option<Key>,
+}
+
+#[derive(Clone, Debug)]
+pub struct MasterOptions {
+    /// Of all regions. Datagrams name one by its place in this list.
+    pub masters: Vec<Peer>,
+    /// Its own place there.
+    pub me: usize,
+    /// How many of each region may lie.
+    pub liars: usize,
+    /// Masters that have none keep the time alone, and take the first from their system clocks.
+    pub has_source: bool,
+    /// With a key, only requests signed by it are answered.
+    pub key: Option<Key>,
+    /// It differs whenever the counter may not have run on: after a reboot, a restore or a clone.
+    pub boot: u128,
+    /// It never serves below this. A floor above the masters' time has them restart it.
+    pub floor: Timestamp,
+    /// The offset with which the time begins, if it has never served.
+    pub first_offset: Span,
+    /// Must differ at every start, or an answer from an earlier life could be replayed.
+    pub seed: u64,
+}
+
+impl MasterOptions {
+    /// Says what is wrong with options on which [`Master::new`] would panic.
+    pub fn validate(&self) -> Result<(), String> {
+        let size =
+            |it: &Peer| self.masters.iter().filter(|other| other.region == it.region).count();
+        if self.me >= self.masters.len() {
+            return Err("a master must be among the masters".into());
+        } else if self.masters.iter().any(|it| size(it) > SOURCES_MAX) {
+            return Err(format!("a region has at most {SOURCES_MAX} masters"));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+pub struct Master {
+    /// Its `masters` have moved into the field below.
+    options: MasterOptions,
+    links: Vec<Link>,
+    rng: SmallRng,
+    line: Option<Line>,
+    /// Whether a quorum has kept this line.
+    is_witness: bool,
+    source: Source,
+    /// Without a source: how far the near masters are below and above its clock.
+    peers_reach: (Span, Span),
+    /// These two are as in [`Saved`], but may not be on the disk yet.
+    ceiling: Timestamp,
+    restarted: Timestamp,
+    /// The same two on the disk.
+    durable: (Timestamp, Timestamp),
+    is_unsaved: bool,
+    /// If it has lost its line, it may set its clock from then on.
+    quiet_from: Monotonic,
+    proposal: Option<Proposal>,
+    wish: Option<Estimate>,
+    /// A floor at which it would restart the time, and since when.
+    floor_wished: Option<(Timestamp, Monotonic)>,
+    is_released: bool,
+    /// What it waits for, should it not serve.
+    stage: Stage,
+    is_absorbing: bool,
+    started: Monotonic,
+    ticked: Monotonic,
+    hurries_until: Monotonic,
+    faults: Faults,
+    counts: Counts,
+    unsaved_count: Option<reminders::Record>,
+    /// The last records of the counts that go to the disk, and whether each is yet to be taken.
+    on_disk: [(reminders::RecordBytes, bool); Reminder::ON_DISK.len()],
+    answered: u64,
+    dropped: Dropped,
+    pub planted: Planted,
+}
+
+impl Master {
+    /// `saved` is `None` if its file is missing or damaged.
+    pub fn new(mut options: MasterOptions, saved: Option<Saved>, now: Monotonic) -> Self {
+        assert_eq!(options.validate(), Ok(()));
+        let Saved { ceiling, restarted, offset, running } = saved.unwrap_or_default();
+        let running = running.filter(|it| it.boot == options.boot);
+        let running =
+            running.and_then(|it| Some(Running { line: it.line.resumed(now, ceiling)?, ..it }));
+        let must_wait = running.is_none() && ceiling != Timestamp::ZERO;
+        let mut source = Source::default();
+        source.set_offset(offset, Span::ZERO);
+        let (line, is_witness) =
+            (running.as_ref().map(|it| it.line), running.as_ref().is_some_and(|it| it.is_witness));
+        let source = running.map_or(source, |it| it.source);
+        Self {
+            links: options.masters.drain(..).map(Link::new).collect(),
+            rng: SmallRng::seed_from_u64(options.seed),
+            line,
+            is_witness,
+            source: if options.has_source { source } else { Source::default() },
+            peers_reach: Default::default(),
+            ceiling,
+            restarted,
+            durable: (ceiling, restarted),
+            is_unsaved: false,
+            quiet_from: if must_wait { now + QUIET } else { now },
+            proposal: None,
+            wish: None,
+            floor_wished: None,
+            is_released: false,
+            stage: Stage::NoQuorum,
+            is_absorbing: false,
+            started: now,
+            ticked: now,
+            hurries_until: now + AHEAD,
+            faults: Faults::default(),
+            counts: Counts::default(),
+            unsaved_count: None,
+            on_disk: Default::default(),
+            answered: 0,
+            dropped: Dropped::default(),
+            planted: Planted::default(),
+            options,
+        }
+    }
+
+    /// For a new cluster file. The quorums of the two overlap if it adds or removes one master of a region at most.
+    pub fn change(&mut self, mut options: MasterOptions, now: Monotonic) {
+        assert_eq!(options.validate(), Ok(()));
+        let mut old = std::mem::take(&mut self.links);
+        for peer in options.masters.drain(..) {
+            let known = old.iter().position(|it| it.peer.name == peer.name);
+            let mut link = known.map_or(Link::new(peer.clone()), |it| old.swap_remove(it));
+            link.peer = peer;
+            self.links.push(link);
+        }
+        if !options.has_source {
+            self.source = Source::default();
+        }
+        (self.options, self.started) = (options, now);
+    }
+
+    /// The operator's word that the masters which do not answer have kept no later time. Any quorum that
+    /// has it may then restart the time.
+    pub fn release(&mut self) {
+        self.is_released = self.live_line(self.ticked).is_none();
+    }
+
+    /// Returns after how much real time it is to be called again.
+    pub fn tick(&mut self, now: Monotonic, system_time: Timestamp) -> Span {
+        let elapsed = now - std::mem::replace(&mut self.ticked, now);
+        if elapsed < Span::ZERO {
+            // The counter has gone back, which only lengthens the silence that we owe.
+            self.quiet_from = self.quiet_from.min(now + QUIET);
+            (self.started, self.hurries_until) = (now, now);
+        }
+        let is_lost = |it: Line| it.read(now).is_none_or(|it| it.latest < self.options.floor);
+        if self.line.is_some_and(is_lost) {
+            self.drop_clock(now);
+        }
+        if self.planted.is(Mistake::NoQuiet) {
+            self.quiet_from = now;
+        }
+        let regions = self.regions(now);
+        match self.live_line(now) {
+            Some(line) => self.steer(line, &regions, elapsed.clamp(Span::ZERO, AHEAD), now),
+            None => self.seek_time(&regions, system_time, now),
+        }
+        let (region, me) = (self.region(), self.options.me);
+        let is_serving = self.status(now).stage == Stage::Serving;
+        let far_poll = if is_serving { FAR_POLL } else { TICK };
+        for (place, link) in self.links.iter_mut().enumerate() {
+            let is_recent = link.asked.is_some_and(|it| (it..it + far_poll).contains(&now));
+            link.is_due = place != me && (link.peer.region == region || !is_recent);
+        }
+        let is_seeking = self.proposal.is_some() || self.wish.is_some() || now < self.hurries_until;
+        if is_seeking && !is_serving { QUICK_TICK } else { TICK }
+    }
+
+    /// The next question that is due, and the place of the master to send it to.
+    pub fn poll_transmit(&mut self, now: Monotonic) -> Option<(usize, Vec<u8>)> {
+        let (place, link) = self.links.iter_mut().enumerate().find(|it| it.1.is_due)?;
+        Some((place, link.request(self.rng.random(), now)))
+    }
+
+    /// Takes what its source has said of true time.
+    pub fn hear_source(&mut self, sample: Estimate, now: Monotonic) {
+        let interval = sample.project(now).shifted(self.faults.step);
+        if !self.options.has_source || self.faults.lost_reference.is_some() || !is_narrow(interval)
+        {
+            return;
+        }
+        let (clock, offset) = (self.line.and_then(|it| it.read(now)), self.source.offset);
+        let step = self.source.hear(Estimate { at: now, interval, ..sample }, clock);
+        if let Some((step, clock)) =
+            step.zip(clock).filter(|_| self.planted.is(Mistake::FollowsSteps))
+        {
+            self.line = Some(Line::new(now, clock.middle() + step));
+            self.source.set_offset(offset, Span::ZERO);
+        }
+    }
+
+    pub fn unsaved(&mut self) -> Option<Saved> {
+        std::mem::take(&mut self.is_unsaved).then(|| Saved {
+            ceiling: self.ceiling,
+            restarted: self.restarted,
+            offset: self.source.offset,
+            running: self.line.map(|line| Running {
+                boot: self.options.boot,
+                line,
+                is_witness: self.is_witness,
+                source: self.source.clone(),
+            }),
+        })
+    }
+
+    pub fn saved(&mut self, saved: &Saved) {
+        self.durable = (saved.ceiling, saved.restarted);
+    }
+
+    /// At a start, with the records of the nodes' counts that the last process has left.
+    pub fn recall(&mut self, memory: &[u8]) {
+        self.counts = Counts::recall(memory);
+    }
+
+    /// To be saved before the last answer leaves.
+    pub fn take_record(&mut self) -> Option<reminders::Record> {
+        self.unsaved_count.take()
+    }
+
+    /// A changed record that is to outlast a reboot too, with its offset in that file.
+    pub fn take_disk_record(&mut self) -> Option<reminders::Record> {
+        let (place, it) = self.on_disk.iter_mut().enumerate().find(|it| it.1.1)?;
+        it.1 = false;
+        Some((place * reminders::RECORD_BYTES, it.0))
+    }
+
+    /// Takes on a master's fault, or heals. Faults of the oscillator are the driver's to apply.
+    pub fn inject(&mut self, fault: Fault, now: Monotonic) {
+        self.faults.inject(fault, now);
+    }
+
+    /// How long the driver should hold each request back, under [`Fault::Queue`] and [`Fault::Slow`].
+    pub fn queue_delay(&self) -> Span {
+        self.faults.queue + self.faults.slow
+    }
+
+    pub fn key(&self) -> Option<&Key> {
+        self.options.key.as_ref()
+    }
+
+    pub fn answered(&self) -> u64 {
+        self.answered
+    }
+
+    pub fn dropped(&self) -> Dropped {
+        self.dropped
+    }
+
+    /// Its line, while a node may hold a sample of that.
+    fn live_line(&self, now: Monotonic) -> Option<Line> {
+        self.line.filter(|it| it.read(now).is_some_and(|it| it.earliest < self.ceiling + QUIET))
+    }
+
+    fn drop_clock(&mut self, now: Monotonic) {
+        (self.line, self.proposal, self.is_unsaved) = (None, None, true);
+        (self.quiet_from, self.stage) = (now + QUIET, Stage::Quiet { left: QUIET });
+    }
+
+    fn interval(&self, clock: Interval, now: Monotonic) -> Interval {
+        self.source.time(now).map_or(clock, |it| it.shifted(self.source.offset).hull(clock))
+    }
+
+    fn has_served(&self) -> bool {
+        self.ceiling != Timestamp::ZERO
+    }
+
+    fn served_at(&self) -> Timestamp {
+        self.ceiling - AHEAD
+    }
+
+    /// Until it has a ceiling of its own, it goes by the one that it has kept over the nodes' saved times.
+    fn floor(&self) -> Timestamp {
+        let used = if self.has_served() { self.ceiling + QUIET } else { self.counts.ceiling() };
+        if self.planted.is(Mistake::NoCeiling) {
+            Timestamp::ZERO
+        } else {
+            used.max(self.options.floor)
+        }
+    }
+}
+
+fn is_near(a: Interval, b: Interval) -> bool {
+    gap(a.widened(NEAR), b).is_none()
+}

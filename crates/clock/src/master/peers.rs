@@ -1,0 +1,121 @@
+//! The other masters, of all regions: when each is asked, and what it last reported.
+
+use meridian_time::{Interval, Monotonic, Span};
+
+use super::{Master, Peer, ask_status};
+use crate::agreement::{agreed_by, agreed_offset};
+use crate::message::{Answer, Report};
+use crate::ntp::Reject;
+use crate::requests::{Requests, Trip};
+use crate::signed::{self, ANSWER};
+use crate::{Drift, Estimate, Quorums};
+
+/// For how long after it was asked for a report counts.
+const FRESH: Span = Span::from_secs(1);
+const FRESH_FROM_AFAR: Span = Span::from_secs(3);
+/// A slower answer from our own region says too little of its clock.
+const ROUND_TRIP_MAX: Span = Span::from_millis(40);
+
+#[derive(Debug)]
+pub(super) struct Link {
+    pub peer: Peer,
+    requests: Requests<16>,
+    pub asked: Option<Monotonic>,
+    pub is_due: bool,
+    heard: Option<(Trip, Report)>,
+}
+
+impl Link {
+    pub fn new(peer: Peer) -> Self {
+        Self { peer, requests: Requests::default(), asked: None, is_due: false, heard: None }
+    }
+
+    pub fn request(&mut self, random: u64, now: Monotonic) -> Vec<u8> {
+        (self.asked, self.is_due) = (Some(now), false);
+        ask_status(self.requests.open(random, now), self.peer.key.as_ref())
+    }
+
+    /// With its intervals aged to `now`.
+    fn report(&self, now: Monotonic, fresh: Span) -> Option<Report> {
+        let (trip, report) =
+            self.heard.filter(|it| it.0.received <= now && now - it.0.sent < fresh)?;
+        let aged = |interval| Estimate { at: trip.received, interval, drift: Drift::UNDER_MASTERS };
+        Some(report.map(|it| aged(it).project(now)))
+    }
+}
+
+/// What is known of one region at one moment.
+pub(super) struct Region {
+    pub number: u16,
+    pub size: usize,
+    pub liars: usize,
+    pub quorums: Quorums,
+    /// Of those that have lately answered. In the master's own region its own is the last.
+    pub reports: Vec<Report>,
+}
+
+impl Region {
+    pub fn count(&self, counts: impl Fn(&Report) -> bool) -> usize {
+        self.reports.iter().filter(|it| counts(it)).count()
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = &Report> {
+        self.reports.iter().filter(|it| it.is_live)
+    }
+
+    /// The time that a quorum of live masters keeps.
+    pub fn time(&self) -> Option<Interval> {
+        agreed_by(self.quorums.time, &Vec::from_iter(self.live().filter_map(|it| it.time)))
+    }
+
+    pub fn offset(&self) -> Span {
+        agreed_offset(self.live().map(|it| it.status.offset), self.liars)
+    }
+
+    pub fn is_all_heard(&self) -> bool {
+        self.reports.len() == self.size
+    }
+}
+
+impl Master {
+    pub(super) fn region(&self) -> u16 {
+        self.links[self.options.me].peer.region
+    }
+
+    /// Our own comes first.
+    pub(super) fn regions(&self, now: Monotonic) -> Vec<Region> {
+        let mut numbers: Vec<u16> = self.links.iter().map(|it| it.peer.region).collect();
+        numbers.sort_by_key(|&it| (it != self.region(), it));
+        numbers.dedup();
+        let region = |number| {
+            let links = || self.links.iter().filter(move |it| it.peer.region == number);
+            let is_ours = number == self.region();
+            let fresh = if is_ours { FRESH } else { FRESH_FROM_AFAR };
+            let mut reports: Vec<_> = links().filter_map(|it| it.report(now, fresh)).collect();
+            reports.extend(is_ours.then(|| self.report(now)));
+            let (size, liars) = (links().count(), self.options.liars);
+            Region { number, size, liars, quorums: self.planted.quorums(size, liars), reports }
+        };
+        numbers.into_iter().map(region).collect()
+    }
+
+    pub(super) fn hear_peer(&mut self, datagram: &[u8], received: Monotonic) -> Result<(), Reject> {
+        let nonce = datagram[1..].first_chunk().ok_or(Reject::Short)?;
+        let (nonce, region) = (u64::from_le_bytes(*nonce), self.region());
+        let link = self.links.iter_mut().find(|it| it.requests.is_open(nonce));
+        let link = link.ok_or(Reject::Unsolicited)?;
+        let Answer { held, report, .. } = signed::decode(ANSWER, datagram, link.peer.key.as_ref())?;
+        let trip = Trip { sent: link.requests.close(nonce)?, received, held };
+        let report = report.ok_or(Reject::Malformed)?;
+        let carry = |it| trip.carry(it, Drift::UNDER_MASTERS).map(|it| it.interval);
+        for said in [report.time, report.wish, report.witness.map(|it| it.time)] {
+            said.map(carry).transpose()?;
+        }
+        let is_slow = link.peer.region == region && trip.on_the_way() > ROUND_TRIP_MAX;
+        let is_overtaken = link.heard.is_some_and(|it| (trip.sent..received).contains(&it.0.sent));
+        if !is_slow && !is_overtaken {
+            link.heard = Some((trip, report.map(|it| carry(it).unwrap_or(it))));
+        }
+        Ok(())
+    }
+}

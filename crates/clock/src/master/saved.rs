@@ -1,0 +1,56 @@
+//! All that a master keeps of the time on its disk.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_time::{Span, Timestamp};
+
+use super::line::Line;
+use super::source::Source;
+
+const VERSION: u8 = 1;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Saved {
+    /// It has told no node of a later clock than this. Zero if it has never served.
+    pub ceiling: Timestamp,
+    /// It has agreed to restart the time above this, and so follows no clock that last served below it.
+    pub(super) restarted: Timestamp,
+    pub(super) offset: Span,
+    pub(super) running: Option<Running>,
+}
+
+/// What holds only while the counter runs on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Running {
+    pub boot: u128,
+    pub line: Line,
+    pub is_witness: bool,
+    pub source: Source,
+}
+
+impl Saved {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = borsh::to_vec(&(VERSION, self)).expect("a vector takes any bytes");
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes
+    }
+
+    /// `None` if the bytes are damaged.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (body, checksum) = bytes.split_last_chunk()?;
+        let is_whole = crc32fast::hash(body).to_le_bytes() == *checksum;
+        borsh::from_slice(body.strip_prefix(&[VERSION]).filter(|_| is_whole)?).ok()
+    }
+}
+
+#[test]
+fn no_flipped_bit_and_no_cut_is_believed() {
+    let saved = Saved { ceiling: Timestamp::from_nanos(7), ..Saved::default() };
+    let whole = saved.encode();
+    assert_eq!(Saved::decode(&whole), Some(saved));
+    for bit in 0..whole.len() * 8 {
+        let mut bytes = whole.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(Saved::decode(&bytes), None);
+        assert_eq!(Saved::decode(&whole[..bit / 8]), None);
+    }
+}

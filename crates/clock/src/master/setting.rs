@@ -1,0 +1,238 @@
+//! The one way in which a master's clock jumps: while no node can hold a sample of it, and above all that
+//! a node can have made of one. Each such master proposes a time, and takes it once a quorum is near that.
+//!
+//! That alone keeps order within a region while disks are sound. The choice of the time keeps it beside
+//! an old disk and between regions: a clock that has run on is followed if there is one. Otherwise so many
+//! masters must agree to restart the time that one of them remembers the last. `models/restart.pml` has those rules.
+
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
+
+use super::line::Line;
+use super::peers::Region;
+use super::source::UNSEEN_MAX;
+use super::{AHEAD, Master, Stage, is_near};
+use crate::estimate::{gap, is_narrow, overlap};
+use crate::message::{Report, Witness};
+use crate::planted::Mistake;
+use crate::{Drift, Estimate};
+
+/// After a start, a master waits so long for those that it could do without.
+const PATIENCE: Span = Span::from_millis(500);
+/// A proposal outlives its grounds by so much, since the first master that takes it changes them.
+const PROPOSAL_KEPT: Span = Span::from_millis(500);
+/// A time that is no further below the floor is waited for, so that no offset is booked.
+const WAIT_MAX: Span = Span::from_secs(6);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Proposal {
+    pub time: Estimate,
+    offset: Span,
+    /// How far the offset may be from the right one.
+    error: Span,
+    /// The time of the far region that it follows.
+    far: Option<Estimate>,
+    is_restart: bool,
+}
+
+impl Master {
+    pub(super) fn seek_time(&mut self, regions: &[Region], system: Timestamp, now: Monotonic) {
+        self.proposal.take_if(|it| !(Span::ZERO..PROPOSAL_KEPT).contains(&(now - it.time.at)));
+        let restarted = regions.iter().flat_map(|it| &it.reports).map(|it| it.restarted).max();
+        if self.line.is_some() && Some(self.served_at()) < restarted {
+            (self.line, self.proposal, self.is_unsaved) = (None, None, true);
+        }
+        if let Some(proposal) = self.proposal {
+            let time = proposal.time.project(now);
+            let near = regions[0].count(|it| it.time.is_some_and(|it| is_near(it, time)));
+            if near >= regions[0].quorums.time {
+                return self.set_clock(proposal, now);
+            }
+        }
+        self.wish = None;
+        let proposal = self.propose(regions, system, now).and_then(|it| {
+            let by = self.floor() - it.time.interval.middle();
+            if by > Span::ZERO { Err(Stage::BelowFloor { by }) } else { Ok(it) }
+        });
+        self.stage = proposal.err().unwrap_or(Stage::NoQuorum);
+        self.proposal = proposal.ok().or(self.proposal);
+    }
+
+    fn set_clock(&mut self, proposal: Proposal, now: Monotonic) {
+        let time = proposal.time.project(now).middle();
+        self.line = Some(Line::new(now, time));
+        self.source.set_offset(proposal.offset, proposal.error);
+        if let Some(far) = proposal.far.filter(|_| self.has_served()) {
+            // Our source may have just taken a step that theirs has yet to.
+            self.source.keep_covered(far.project(now), now);
+        }
+        (self.ceiling, self.is_witness) = (self.ceiling.max(time + AHEAD), !proposal.is_restart);
+        (self.proposal, self.wish, self.is_released) = (None, None, false);
+        (self.stage, self.is_unsaved, self.hurries_until) = (Stage::Saving, true, now + PATIENCE);
+    }
+
+    fn propose(
+        &mut self,
+        regions: &[Region],
+        system: Timestamp,
+        now: Monotonic,
+    ) -> Result<Proposal, Stage> {
+        let (ours, far) = regions.split_first().expect("it has a region");
+        let far = if self.planted.is(Mistake::RestartsAlone) { &[] } else { far };
+        if now < self.quiet_from {
+            return Err(Stage::Quiet { left: self.quiet_from - now });
+        } else if self.options.has_source && self.source.narrow_time(now).is_none() {
+            return Err(Stage::NoSource);
+        } else if let Some(time) = ours.time() {
+            let is_usable = is_narrow(time) || self.explains(time, ours.offset(), now);
+            return is_usable.then(|| self.follow(time, ours.offset(), now)).ok_or(Stage::NoQuorum);
+        } else if ours.reports.len() < ours.quorums.time {
+            return Err(Stage::NoQuorum);
+        } else if let Some((time, offset)) =
+            far.iter().find_map(|it| Some((it.time()?, it.offset())))
+        {
+            let far = Some(Estimate { at: now, interval: time, drift: Drift::UNDER_MASTERS });
+            return Ok(Proposal { far, ..self.follow(time, offset, now) });
+        }
+        let is_patient = now < self.started + PATIENCE;
+        if is_patient && far.iter().any(|it| it.reports.len() < it.quorums.time) {
+            return Err(Stage::NoQuorum);
+        }
+        // A witness that we had no reason to expect may have a broken counter, so it is the last resort.
+        match self.follow_witness(regions, now) {
+            Some((proposal, true)) => Ok(proposal),
+            _ if is_patient && !ours.is_all_heard() => Err(Stage::NoQuorum),
+            witness => match self.agree_to_restart(ours, far) {
+                Ok(floor) => self.restart(ours, floor?, system, now),
+                Err(stage) => witness.map(|it| it.0).ok_or(stage),
+            },
+        }
+    }
+
+    /// Whether that time is our source's plus that offset.
+    fn explains(&self, time: Interval, offset: Span, now: Monotonic) -> bool {
+        self.source.time(now).is_some_and(|it| gap(it.shifted(offset), time).is_none())
+    }
+
+    /// A proposal to keep `time`, whose keepers have `offset`.
+    fn follow(&self, time: Interval, offset: Span, now: Monotonic) -> Proposal {
+        let (interval, offset, error) = match self.source.time(now) {
+            None => (Interval::point(time.middle()), Span::ZERO, Span::ZERO),
+            Some(source) => {
+                let fits = |it| Some((overlap(source.shifted(it), time)?, it, Span::ZERO));
+                fits(offset).or(fits(Span::ZERO)).unwrap_or_else(|| {
+                    let offset = time.middle() - source.middle();
+                    (source.shifted(offset), offset, time.error_bound() + source.error_bound())
+                })
+            }
+        };
+        let time = Estimate { at: now, interval, drift: Drift::UNDER_MASTERS };
+        Proposal { time, offset, error, far: None, is_restart: false }
+    }
+
+    /// Also whether the witness is what we would expect.
+    fn follow_witness(&self, regions: &[Region], now: Monotonic) -> Option<(Proposal, bool)> {
+        let restarted = regions.iter().flat_map(|it| &it.reports).map(|it| it.restarted).max()?;
+        let (ours, floor) = (&regions[0], self.floor());
+        let witnesses = ours.reports.iter().filter_map(|it| Some((it.witness?, it.status.offset)));
+        let mut witnesses: Vec<(Witness, Span)> = witnesses
+            .filter(|(it, _)| it.served_at >= restarted && it.time.latest + WAIT_MAX >= floor)
+            .collect();
+        let (are_many, are_a_quorum) =
+            (witnesses.len() > ours.liars, witnesses.len() >= ours.quorums.time);
+        if let Some(source) = self.source.time(now) {
+            witnesses.retain(|&(it, offset)| self.explains(it.time, offset, now));
+            let offset = witnesses.iter().map(|it| it.1).min_by_key(|it| it.abs())?;
+            let is_expected = are_many || (offset - self.source.offset).abs() <= UNSEEN_MAX;
+            return Some((self.follow(source.shifted(offset), offset, now), is_expected));
+        }
+        let lag = |it: Witness| if are_a_quorum { Span::ZERO } else { it.lag };
+        let times = witnesses.iter().map(|&(it, _)| it.time.middle() + lag(it));
+        let time = highest_honest(times, ours.liars)?;
+        Some((self.follow(Interval::point(time), Span::ZERO, now), are_many))
+    }
+
+    /// Fails while too few masters are ready to restart the time. Otherwise we agree to that, and
+    /// it gives the floor once we may go ahead.
+    fn agree_to_restart(
+        &mut self,
+        ours: &Region,
+        far: &[Region],
+    ) -> Result<Result<Timestamp, Stage>, Stage> {
+        let regions = || std::iter::once(ours).chain(far);
+        let reports = || regions().flat_map(|it| &it.reports);
+        let floor = reports().map(|it| it.floor).max().unwrap_or_default();
+        if ours.live().next().is_some() {
+            return Err(Stage::NoQuorum);
+        }
+        if self.is_released || reports().all(|it| !it.has_served) {
+            return Ok(Ok(floor));
+        }
+        let lacking = |counts: &dyn Fn(&Report) -> bool| {
+            let region = regions().find(|it| !is_enough_to_restart(it, counts))?;
+            Some(Stage::TooFewToRestart { region: region.number })
+        };
+        if let Some(stage) = lacking(&|it| it.is_quiet) {
+            return Err(stage);
+        }
+        let restarted = reports().map(|it| it.restarted).fold(floor, Ord::max);
+        if self.restarted < restarted {
+            (self.restarted, self.proposal, self.is_unsaved) = (restarted, None, true);
+        }
+        // One region chooses the time, and the others follow it.
+        let first = regions().map(|it| it.number).min().filter(|&it| it != ours.number);
+        let unagreed = lacking(&|it| it.is_quiet && it.restarted >= floor);
+        let waits = first.map(|region| Stage::WaitsForRegion { region }).or(unagreed);
+        Ok(waits.map_or(Ok(floor), Err))
+    }
+
+    /// At the source's time, or else the system clock's. If that is too low, at the floor.
+    fn restart(
+        &mut self,
+        ours: &Region,
+        floor: Timestamp,
+        system: Timestamp,
+        now: Monotonic,
+    ) -> Result<Proposal, Stage> {
+        let offset = if self.has_served() { Span::ZERO } else { self.options.first_offset };
+        let source = self.source.time(now);
+        let own = source.unwrap_or(Interval::point(system)).shifted(offset);
+        let by = floor - own.middle();
+        let wish = if by <= Span::ZERO {
+            own
+        } else if by <= WAIT_MAX {
+            return Err(Stage::BelowFloor { by });
+        } else {
+            self.floor_wished.take_if(|it| it.0 != floor || it.1 > now);
+            Interval::point(floor + (now - self.floor_wished.get_or_insert((floor, now)).1))
+        };
+        self.wish = Some(Estimate { at: now, interval: wish, drift: Drift::UNDER_MASTERS });
+        let others = ours.reports.split_last().map_or(&[][..], |it| it.1);
+        let wishes: Vec<_> = others.iter().filter_map(|it| it.wish).chain([wish]).collect();
+        let is_from_source = source.is_some() && by <= Span::ZERO;
+        let shared = wishes.iter().filter(|&&it| is_near(it, wish)).count();
+        // Liars could give us any time below the honest ones, so a source yields only to a median.
+        let needed = if is_from_source { 2 * ours.liars + 1 } else { 0 }.max(ours.quorums.time);
+        let time = if is_from_source && shared >= ours.quorums.time {
+            wish
+        } else {
+            let chosen = highest_honest(wishes.iter().map(|it| it.middle()), ours.liars);
+            let chosen = chosen.filter(|&it| it >= floor && wishes.len() >= needed);
+            Interval::point(chosen.ok_or(Stage::NoQuorum)?)
+        };
+        Ok(Proposal { is_restart: true, ..self.follow(time, offset, now) })
+    }
+}
+
+/// If so many have lost their disks, or all are there, nothing is gained by waiting.
+fn is_enough_to_restart(region: &Region, counts: &dyn Fn(&Report) -> bool) -> bool {
+    region.count(|it| counts(it) && it.has_served) >= region.quorums.restart
+        || region.count(|it| counts(it) && !it.has_served) >= region.quorums.time
+        || region.count(counts) == region.size
+}
+
+/// The highest time that is not above all honest ones. If they may all be lies, the lowest.
+fn highest_honest(times: impl Iterator<Item = Timestamp>, liars: usize) -> Option<Timestamp> {
+    let mut times: Vec<_> = times.collect();
+    times.sort_unstable();
+    times.get(times.len().saturating_sub(liars + 1)).copied()
+}

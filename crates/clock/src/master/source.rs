@@ -1,0 +1,130 @@
+//! What a master knows of its source, and the offset in which it books that source's steps.
+//!
+//! An honest source never contradicts itself, so its offset stays zero. A step that is smaller than the
+//! source's interval shows no contradiction. So one master may book a step that another follows unawares,
+//! and two that both book it get slightly different offsets. The wider intervals here allow for both.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span};
+
+use crate::estimate::{is_narrow, overlap};
+use crate::{Drift, Estimate};
+
+/// Every master that serves sees a larger step.
+pub(super) const UNSEEN_MAX: Span = Span::from_nanos(4 * ERROR_BOUND_MAX.as_nanos());
+/// Sources step within 5 s of each other, and a master hears of that a poll later.
+const COVERED: Span = Span::from_millis(6_500);
+/// Samples are merged for so long, which bounds their number.
+const SLICE: Span = Span::from_millis(250);
+/// A master that has not heard its source for this long says so.
+const LOST_AFTER: Span = Span::from_millis(1_500);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Source {
+    /// All that it has said since its last step, taken together.
+    known: Option<Estimate>,
+    last_width: Span,
+    /// How far the master's time is ahead of the source's.
+    pub offset: Span,
+    /// The least and the greatest offset that another master may have in its place.
+    others: (Span, Span),
+    /// How far the offset may be from that of a master which has booked the same steps.
+    doubt: Span,
+    /// What it has lately said, plus the offset of the time. Oldest first.
+    recent: VecDeque<Estimate>,
+}
+
+impl Source {
+    /// Returns the step that this sample shows. `clock` stands in for what the source has said before, if it is new.
+    pub fn hear(&mut self, sample: Estimate, clock: Option<Interval>) -> Option<Span> {
+        let (now, said) = (sample.at, sample.interval);
+        let before = self.known.map(|it| it.project(now));
+        let before = before.or(clock.map(|it| it.shifted(self.offset * -1))).unwrap_or(said);
+        let both = overlap(before, said);
+        let step = both.is_none().then(|| said.middle() - before.middle());
+        if let Some(step) = step {
+            self.book(step * -1, before.error_bound() + said.error_bound());
+        }
+        self.known = Some(Estimate { interval: both.unwrap_or(said), ..sample });
+        self.last_width = said.width();
+        self.keep_covered(said.shifted(self.offset), now);
+        step
+    }
+
+    /// Adds `by` to the offset, where the right amount is known only within `error`.
+    pub fn book(&mut self, by: Span, error: Span) {
+        self.offset += by;
+        self.doubt = (self.doubt + error).min(UNSEEN_MAX);
+        let (mut least, mut most) = (self.others.0 + by - error, self.others.1 + by + error);
+        if by.abs() <= UNSEEN_MAX + error {
+            (least, most) = (least.min(self.others.0), most.max(self.others.1));
+        }
+        let reach = UNSEEN_MAX.max(error);
+        self.others = (least.max(self.offset - reach), most.min(self.offset + reach));
+    }
+
+    pub fn set_offset(&mut self, offset: Span, error: Span) {
+        (self.offset, self.doubt, self.others) = (offset, error, (offset - error, offset + error));
+    }
+
+    /// Every master has been heard, and these are their offsets. One that is further from zero than ours allows for ours.
+    pub fn compare(&mut self, offsets: impl Iterator<Item = Span>) {
+        let (least, most) = (self.offset.min(Span::ZERO), self.offset.max(Span::ZERO));
+        (self.others, self.doubt) = ((self.offset, self.offset), Span::ZERO);
+        for theirs in offsets {
+            let nearer = theirs.clamp(least, most);
+            self.others = (self.others.0.min(nearer), self.others.1.max(nearer));
+            self.doubt = self.doubt.max((nearer - self.offset).abs());
+        }
+    }
+
+    /// Gives up to `most` of the offset back.
+    pub fn absorb(&mut self, most: Span) {
+        let shrunk = |it: Span| it - it.clamp(most * -1, most);
+        (self.offset, self.others) =
+            (shrunk(self.offset), (shrunk(self.others.0), shrunk(self.others.1)));
+        self.doubt = self.doubt.min(self.others.1 - self.others.0);
+    }
+
+    /// The cover holds `time` for the next few seconds.
+    pub fn keep_covered(&mut self, time: Interval, now: Monotonic) {
+        self.recent.retain(|it| (Span::ZERO..=COVERED + SLICE).contains(&(now - it.at)));
+        match self.recent.back_mut() {
+            Some(slice) if now - slice.at < SLICE => {
+                let then = Estimate { at: now, interval: time, ..*slice }.project(slice.at);
+                slice.interval = slice.interval.hull(then);
+            }
+            _ => {
+                let drift = Drift::UNDER_SERVERS;
+                self.recent.push_back(Estimate { at: now, interval: time, drift });
+            }
+        }
+    }
+
+    /// Without the offset.
+    pub fn time(&self, now: Monotonic) -> Option<Interval> {
+        Some(self.known?.project(now))
+    }
+
+    pub fn narrow_time(&self, now: Monotonic) -> Option<Interval> {
+        self.time(now).filter(|&it| is_narrow(it))
+    }
+
+    pub fn across_offsets(&self, now: Monotonic) -> Option<Interval> {
+        self.time(now).map(|it| it.shifted(self.others.0).hull(it.shifted(self.others.1)))
+    }
+
+    /// While the source is lost, other masters may slew after a step that this one has missed.
+    pub fn cover(&self, now: Monotonic) -> Option<Interval> {
+        let slewed = Estimate { drift: Drift::UNDER_MASTERS, ..self.known? }.project(now);
+        let recent = self.recent.iter().map(|it| it.project(now));
+        Some(recent.fold(slewed.shifted(self.offset), Interval::hull))
+    }
+
+    /// See [`Report::blindness`](crate::message::Report::blindness).
+    pub fn blindness(&self, now: Monotonic) -> Option<Span> {
+        self.known.filter(|it| now - it.at <= LOST_AFTER).map(|_| self.last_width + self.doubt)
+    }
+}

@@ -1,0 +1,95 @@
+//! What a live master does at each tick: it gives back some of its offset, aims its clock, and raises its ceiling.
+
+use meridian_time::{Interval, Monotonic, Span};
+
+use super::line::Line;
+use super::peers::Region;
+use super::{AHEAD, Master, NEAR, Stage, is_near};
+use crate::estimate::{gap, is_narrow};
+use crate::message::Report;
+use crate::planted::Mistake;
+
+/// How fast an offset is given back.
+pub const ABSORB_PPM: i64 = 100;
+/// How much more of a step one master may have absorbed than another has lately reported.
+const LEAD_MAX: Span = Span::from_micros(300);
+/// Offsets that differ by no more than this and their masters' blindness are of the same steps.
+const ALIKE: Span = Span::from_millis(2);
+/// The ceiling is raised, and so written, this often.
+const SAVING: Span = Span::from_secs(1);
+
+impl Master {
+    pub(super) fn steer(&mut self, line: Line, regions: &[Region], elapsed: Span, now: Monotonic) {
+        let (ours, Some(clock)) = (&regions[0], line.read(now)) else { return };
+        let quorum = ours.time();
+        if quorum.is_some_and(|it| !is_near(it, self.interval(clock, now))) {
+            return self.drop_clock(now);
+        }
+        self.absorb(regions, elapsed, now);
+        let aim = match self.source.time(now) {
+            Some(source) => {
+                quorum.inspect(|&it| self.keep_with(it, ours.offset(), source));
+                source.middle() + self.source.offset
+            }
+            None => quorum.filter(|&it| gap(it, clock).is_some()).unwrap_or(clock).middle(),
+        };
+        self.line = line.steered(now, aim);
+        let interval = self.interval(clock, now);
+        let near = || ours.live().filter_map(|it| it.time).filter(|&it| is_near(it, interval));
+        if !self.options.has_source {
+            let close = near().filter(|it| it.width() < NEAR).fold(clock, Interval::hull);
+            self.peers_reach = (clock.earliest - close.earliest, close.latest - clock.latest);
+        }
+        // Only a quorum raises it, so that one wrong counter cannot.
+        self.stage = if near().count() < ours.quorums.time {
+            Stage::NoQuorum
+        } else if !is_narrow(interval) {
+            Stage::NoSource
+        } else {
+            if self.ceiling < clock.latest + AHEAD - SAVING || !self.is_witness {
+                self.ceiling = self.ceiling.max(clock.latest + AHEAD);
+                (self.is_witness, self.is_unsaved) = (true, true);
+            }
+            Stage::Saving
+        };
+    }
+
+    /// A source that leaves the time of a quorum has gone wrong unseen, or our counter has.
+    fn keep_with(&mut self, quorum: Interval, their_offset: Span, source: Interval) {
+        let misses = |offset| gap(quorum, source.shifted(offset)).is_some();
+        let offset = self.source.offset;
+        let is_ours_alone = their_offset == Span::ZERO && offset.abs() <= NEAR;
+        if offset != their_offset && !misses(their_offset) && (misses(offset) || is_ours_alone) {
+            self.source.book(their_offset - offset, Span::ZERO);
+        } else if misses(offset) {
+            self.source.book(quorum.middle() - source.middle() - offset, Span::ZERO);
+        }
+    }
+
+    /// Within one region a quorum keeps the masters together. Between regions nothing would, so there
+    /// an offset shrinks only in step with all masters, once each region has seen the step.
+    fn absorb(&mut self, regions: &[Region], elapsed: Span, now: Monotonic) {
+        let (offset, blindness) = (self.source.offset, self.source.blindness(now));
+        let is_alike = |it: &Report| {
+            let both = blindness.zip(it.blindness).filter(|_| it.is_live);
+            both.is_some_and(|(a, b)| (it.status.offset - offset).abs() <= a + b + ALIKE)
+        };
+        let reports = || regions.iter().flat_map(|it| &it.reports);
+        let offsets = || reports().filter(|it| is_alike(it)).map(|it| it.status.offset);
+        let is_agreed =
+            regions.iter().all(|it| it.is_all_heard() && it.count(is_alike) >= it.quorums.time);
+        if is_agreed && reports().all(|it| is_alike(it) || !it.is_live) {
+            self.source.compare(offsets());
+        }
+        let mut most = elapsed.ppm(ABSORB_PPM);
+        self.is_absorbing =
+            is_agreed || regions.len() == 1 || self.planted.is(Mistake::AbsorbsAlone);
+        if regions.len() > 1 {
+            let behind = offsets().map(|it| (it - offset) * offset.as_nanos().signum()).max();
+            most = most.min(LEAD_MAX - behind.unwrap_or_default()).max(Span::ZERO);
+        }
+        if self.is_absorbing {
+            self.source.absorb(most);
+        }
+    }
+}

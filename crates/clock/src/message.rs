@@ -1,0 +1,88 @@
+//! What a node or another master asks a master, and the answer. Each interval in it held as the answer left.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_time::{Interval, Span, Timestamp};
+
+use crate::master::Status;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Question {
+    pub nonce: u64,
+    pub wants_report: bool,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Answer {
+    pub nonce: u64,
+    /// From the question's arrival to the answer's departure.
+    pub held: Span,
+    /// If the master serves, and no report was asked for.
+    pub time: Option<Time>,
+    pub report: Option<Report>,
+}
+
+/// Each of the three intervals holds the one before it.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Time {
+    /// It holds the master's clock, and its source's time plus the offset.
+    pub interval: Interval,
+    /// It also holds the source's time plus any offset that another master may have instead.
+    pub across_offsets: Interval,
+    /// It also holds all that the source has lately said.
+    pub cover: Interval,
+    pub offset: Span,
+    pub has_lost_source: bool,
+}
+
+/// What masters tell each other.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Report {
+    pub status: Status,
+    /// Whether it may serve without setting its clock.
+    pub is_live: bool,
+    /// Whether no node can hold a sample of it, and it is ready to set its clock.
+    pub is_quiet: bool,
+    pub has_served: bool,
+    /// No node has made so late a time of its answers.
+    pub floor: Timestamp,
+    /// See [`Saved`](crate::master::Saved).
+    pub restarted: Timestamp,
+    /// How far its offset may be from that of another which has seen the same steps. `None` without a source.
+    pub blindness: Option<Span>,
+    /// Its interval if it is live, and otherwise the one that it proposes.
+    pub time: Option<Interval>,
+    pub witness: Option<Witness>,
+    /// The time at which it would restart.
+    pub wish: Option<Interval>,
+}
+
+/// A clock that has run ever since it served.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Witness {
+    pub time: Interval,
+    pub served_at: Timestamp,
+    /// How far the others can have gained on it since then.
+    pub lag: Span,
+}
+
+impl Time {
+    pub fn map(self, change: impl Fn(Interval) -> Interval) -> Self {
+        let [interval, across_offsets, cover] = self.intervals().map(change);
+        Self { interval, across_offsets, cover, ..self }
+    }
+
+    pub fn intervals(self) -> [Interval; 3] {
+        [self.interval, self.across_offsets, self.cover]
+    }
+}
+
+impl Report {
+    pub fn map(self, change: impl Fn(Interval) -> Interval) -> Self {
+        Self {
+            time: self.time.map(&change),
+            witness: self.witness.map(|it| Witness { time: change(it.time), ..it }),
+            wish: self.wish.map(&change),
+            ..self
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Mistakes that the simulator plants, to show that its checks notice. No other build can hold one.
+
+use crate::Quorums;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mistake {
+    /// A node takes the textbook agreement, which one narrow liar can fool.
+    NoLiarFilter,
+    /// A node orders by its interval alone.
+    NoCover,
+    /// One master fewer makes a quorum.
+    SmallQuorum,
+    /// Any quorum may restart the time.
+    SmallRestartQuorum,
+    /// A master's clock follows a step of its source.
+    FollowsSteps,
+    /// A master sets its clock with no regard for its ceiling.
+    NoCeiling,
+    /// A master sets its clock while nodes may hold samples of it.
+    NoQuiet,
+    /// A region absorbs a step that another has not seen.
+    AbsorbsAlone,
+    /// A region restarts the time without asking the others.
+    RestartsAlone,
+    /// A master takes all others to have its offset.
+    TrustsOffset,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Planted(#[cfg(feature = "sabotage")] pub Option<Mistake>);
+
+impl Planted {
+    #[cfg(feature = "sabotage")]
+    pub(crate) fn is(self, mistake: Mistake) -> bool {
+        self.0 == Some(mistake)
+    }
+
+    #[cfg(not(feature = "sabotage"))]
+    pub(crate) fn is(self, _: Mistake) -> bool {
+        false
+    }
+
+    pub(crate) fn quorums(self, masters: usize, liars: usize) -> Quorums {
+        let it = Quorums::new(masters, liars);
+        if self.is(Mistake::SmallQuorum) {
+            let time = (masters / 2).max(1);
+            Quorums { time, strong: time, ..it }
+        } else if self.is(Mistake::SmallRestartQuorum) {
+            Quorums { restart: it.time, ..it }
+        } else {
+            it
+        }
+    }
+}
