@@ -70,7 +70,6 @@ func makeRecord(path, clusterFile string, rates load.Rates, plan faults.Plan) er
 	if err != nil {
 		return err
 	}
-	watched := cluster.WatchLines()
 	traffic, err := load.New(cluster, rates)
 	if err != nil {
 		return err
@@ -102,7 +101,6 @@ func makeRecord(path, clusterFile string, rates load.Rates, plan faults.Plan) er
 		cluster.Broken("", "%v", err)
 	}
 	tallied()
-	watched()
 	return out.Close()
 }
 

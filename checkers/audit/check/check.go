@@ -115,7 +115,7 @@ func Check(events []*record.Event) Report {
 			loss = e
 		case record.OpStatus:
 			c.require(Truthful, e.Result == record.OK, e, nil)
-		case record.OpLine, record.OpStep:
+		case record.OpStep:
 		case record.OpReached:
 			c.reached[e.Detail] += e.Count
 		case record.OpBroken:

@@ -49,16 +49,14 @@ func plants(events []*record.Event) []plant {
 	strong := func(e *record.Event) bool { return read(e) && e.At == record.Strong && len(e.Wallets) > 0 }
 	closing := func(e *record.Event) bool { return e.Closing && e.Result == record.OK }
 	late := func(e *record.Event) { e.Start, e.End = e.Start+10*second, e.End+10*second }
-	// A plant of 1 ns needs a moment at which true time is known exactly, on the first line or a later one.
-	exact := func(fits func(*record.Event) bool, isLater bool) func(*record.Event) bool {
+	// A plant of 1 ns needs a moment at which true time is known exactly.
+	exact := func(fits func(*record.Event) bool) func(*record.Event) bool {
 		return func(e *record.Event) bool {
 			low, high := truth.offsets(e.Start)
 			lowAfter, highAfter := truth.offsets(e.End)
-			return fits(e) && low == high && lowAfter == highAfter && (low != 0) == isLater
+			return fits(e) && low == high && lowAfter == highAfter
 		}
 	}
-	offset := func(e *record.Event) int64 { return truth.earliest(e.Start) - e.Start }
-	inDoubt := func(e *record.Event) bool { return lone(e) && truth.earliest(e.Start) != truth.latest(e.Start) }
 	inStep := func(e *record.Event) bool {
 		return lone(e) && slices.ContainsFunc(truth.steps, func(step *record.Event) bool { return step.Start < e.Start && e.End+second < step.End })
 	}
@@ -66,11 +64,8 @@ func plants(events []*record.Event) []plant {
 		return is(record.OpLookup, record.Confirmed)(e) && told[e.Transfer.Identity] < e.Start && e.Start < told[e.Transfer.Identity]+promptly
 	}
 	return slices.Concat(operationPlants(closing, triedOnce), feedPlants(), []plant{
-		{NotEarly, "on a later line, a stamp is 1 ns early", exact(lone, true), func(e *record.Event) { e.Start = e.TS + 1 - offset(e) }},
-		{NotLate, "on a later line, a reply is 1 ns early", exact(lone, true), func(e *record.Event) { e.End = e.TS - offset(e) }},
-		{NotLate, "in a takeover, a reply is 1 ms early", func(e *record.Event) bool {
-			return inDoubt(e) && truth.latest(e.End)-e.End < second/1000
-		}, func(e *record.Event) { e.End = e.TS - second/1000 }},
+		{NotEarly, "in a step, a stamp is 10 ms early", inStep, func(e *record.Event) { e.Start = e.TS + second/100 }},
+		{NotLate, "in a step, a reply is 10 ms early", inStep, func(e *record.Event) { e.End = e.TS - second/100 }},
 		{Ordered, "in a step, a stamp is below an earlier one", inStep, func(e *record.Event) { e.Start, e.End = e.Start+second, e.End+second }},
 		{Lookups, "a lookup lags just behind the telling", prompt, func(e *record.Event) { e.Result = record.Pending }},
 		{Durable, "the journal loses a commit", closing, func(e *record.Event) { e.Commits = e.Commits[1:] }},
@@ -81,14 +76,14 @@ func plants(events []*record.Event) []plant {
 			e.Balances[0] += e.Doubts[0].Debits + e.Doubts[0].Credits
 		}},
 		{Ordered, "a transfer is stamped below an earlier one", lone, late},
-		{NotEarly, "a stamp is 1 ns before its request", exact(lone, false), func(e *record.Event) { e.Start = e.TS + 1 }},
-		{NotLate, "a reply skips the last 1 ns of commit-wait", exact(lone, false), func(e *record.Event) { e.End = e.TS }},
+		{NotEarly, "a stamp is 1 ns before its request", exact(lone), func(e *record.Event) { e.Start = e.TS + 1 }},
+		{NotLate, "a reply skips the last 1 ns of commit-wait", exact(lone), func(e *record.Event) { e.End = e.TS }},
 		{Whole, "a balance is off by one", strong, func(e *record.Event) { e.Balances = bump(e.Balances) }},
 		{WholeLong, "a statement skips a line", func(e *record.Event) bool { return len(e.Lines) > 1 },
 			func(e *record.Event) { e.Lines, e.Count = e.Lines[1:], e.Count-1 }},
 		{WholeLong, "a journal cut short says that it ended", func(e *record.Event) bool { return len(e.Commits) > 1 && e.Result == record.OK },
 			func(e *record.Event) { e.Commits, e.Count = e.Commits[:1], 1 }},
-		{RightSnapshot, "a stale read is 1 ns too old", exact(func(e *record.Event) bool { return read(e) && e.At == record.Stale }, false),
+		{RightSnapshot, "a stale read is 1 ns too old", exact(func(e *record.Event) bool { return read(e) && e.At == record.Stale }),
 			func(e *record.Event) { e.Nanos = e.Start - e.TS - 1 }},
 		{Honest, "an uncertain node tells the time", now,
 			func(e *record.Event) { e.Node, e.Start, e.End = uncertain.Node, uncertain.Start, uncertain.End }},
@@ -111,7 +106,7 @@ func plants(events []*record.Event) []plant {
 		}},
 		{Conflicts, "a transfer conflicts with itself", lone, func(e *record.Event) { e.Result = record.Conflict }},
 		{Lookups, "a lookup forgets an outcome", is(record.OpLookup, record.Confirmed), func(e *record.Event) { late(e); e.Result = record.Nothing }},
-		{NowTrue, "an interval misses by 1 ns", exact(now, false), func(e *record.Event) { e.Earliest, e.Latest = e.End+1, e.End+2 }},
+		{NowTrue, "an interval misses by 1 ns", exact(now), func(e *record.Event) { e.Earliest, e.Latest = e.End+1, e.End+2 }},
 		{NowPast, "an earliest is below a confirmation", now, func(e *record.Event) { e.Earliest -= 10 * second }},
 		{Opening, "an open wallet is not found", strong,
 			func(e *record.Event) { e.Result, e.Detail, e.Wallet = record.Invalid, "UNKNOWN_WALLET", e.Wallets[0] }},

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/BurntSushi/toml"
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
@@ -40,32 +39,26 @@ const (
 
 // Process is a node's or a master's entry in the cluster file.
 type Process struct {
-	Name     string
-	Region   int
-	API      string
-	External bool
+	Name   string
+	Region int
+	API    string
 }
 
 type File struct {
 	ID, Secrets             string
 	Epoch                   uint32
 	Regions, Shards, Groups int
-	References              []struct {
-		StateFile string `toml:"state_file"`
-	}
-	Masters, Nodes []Process
+	Masters, Nodes          []Process
 }
 
 type Cluster struct {
 	Path   string
 	out    *record.Writer
-	origin int64
 	shape  File
 	tls    atomic.Pointer[tls.Config]
 	tokens map[Role]string
 
-	lineIsWrong atomic.Bool
-	Seen        Seen
+	Seen Seen
 
 	mutex sync.Mutex
 	nodes []*Node
@@ -79,7 +72,7 @@ type Node struct {
 	leads   atomic.Pointer[map[uint32]bool] // The groups that it last claimed.
 }
 
-// Connect must run on the references' host, where true time is the raw counter plus an offset.
+// Connect must run on the host whose system clock the sources of time serve.
 func Connect(path string, out *record.Writer) (*Cluster, error) {
 	c := &Cluster{Path: path, out: out, tokens: map[Role]string{Nobody: "not-a-token"}}
 	file, err := c.File()
@@ -92,11 +85,9 @@ func Connect(path string, out *record.Writer) (*Cluster, error) {
 		c.tokens[role] = strings.TrimSpace(string(read(file.Secrets, string(role)+".token")))
 	}
 	c.shape = file
-	first, failure := c.activeLine()
-	if err = cmp.Or(err, failure, c.ReadAuthorities()); err != nil {
+	if err = cmp.Or(err, c.ReadAuthorities()); err != nil {
 		return nil, err
 	}
-	c.origin = first.origin
 	return c, c.Refresh()
 }
 
@@ -163,17 +154,14 @@ func (c *Cluster) Any() *Node {
 	return nodes[rand.N(len(nodes))]
 }
 
-// Now is the recorder's clock: the first line, which is true time until another reference takes over.
-// Real servers must serve this host's system clock.
+// Now is the recorder's clock, and true time. The sources must serve this host's system clock, as references do.
 func (c *Cluster) Now() int64 {
-	if len(c.shape.References) == 0 {
-		return time.Now().UnixNano()
-	}
-	var raw unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &raw); err != nil {
-		panic(err)
-	}
-	return raw.Nano() + c.origin
+	return time.Now().UnixNano()
+}
+
+// NoteStep records that since `start` timestamps may have been off true time by this much.
+func (c *Cluster) NoteStep(start int64, by time.Duration) {
+	c.out.Add(&record.Event{Op: record.OpStep, Start: start, End: c.Now(), Nanos: int64(by)})
 }
 
 // Note records something that began at `start` and ends now.

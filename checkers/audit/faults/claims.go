@@ -71,8 +71,8 @@ type segment struct {
 	DriftPPB, Status    uint32
 }
 
-// clockbound steps the sources off the system clock, so that a bound which is too narrow shows. It needs
-// the recorder's clock to be true time, as it is while no other reference has taken over.
+// clockbound steps the sources off the system clock, so that a bound which is too narrow shows. The bound
+// must hold the sources' time, which the ledger's does not follow.
 func (s *scene) clockbound() {
 	const step = 50 * time.Millisecond
 	path := filepath.Join(filepath.Dir(s.cluster.Path), "clockbound")
@@ -94,7 +94,6 @@ func (s *scene) clockbound() {
 			}
 			known++
 			bound := time.Duration(it.Bound + (now.Nano()-it.AsOf.Nano())*int64(it.DriftPPB)/1e9)
-			// The references' line need not be the system clock's.
 			before, sources, after := time.Now(), time.Unix(0, s.cluster.Now()).Add(step), time.Now()
 			if least, most := sources.Sub(after), sources.Sub(before); bound < max(least, -most) || bound > max(most, -least)+step {
 				s.cluster.Broken("", "clockbound gave %v for a system clock that is %v off", bound, least)
@@ -104,10 +103,10 @@ func (s *scene) clockbound() {
 		return known
 	}
 
-	start := s.cluster.Now() - int64(step)
-	s.together(s.masters, "lie", step.String())
+	start := s.cluster.Now()
+	s.together(s.masters, "step", step.String())
 	s.pause(3, 3)
-	for _, lie := range []string{"45ms", "-1s", "1s"} {
+	for _, lie := range []string{"-5ms", "-1s", "1s"} {
 		s.together(s.masters[:2], "lie", lie)
 		if watch(2*time.Second) == 0 {
 			s.cluster.Broken("", "clockbound gave no bound beside two liars")
@@ -117,8 +116,6 @@ func (s *scene) clockbound() {
 	if watch(6 * time.Second); watch(time.Second) > 0 {
 		s.cluster.Broken("", "clockbound's bound is still valid 6 s after its death")
 	}
-	s.together(s.masters, "heal")
-	s.pause(2, 2)
+	s.endStep(start, step)
 	s.paysAgain()
-	s.cluster.NoteStep(start, step)
 }

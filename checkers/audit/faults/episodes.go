@@ -356,17 +356,8 @@ func (s *scene) release() {
 	}
 	began := time.Now()
 	s.pause(4, 4)
-	// The word reaches only nodes that are up, and an operator would see that they are. They must serve, unless
-	// a clock waits for a missing node, also a retired one. The others may then lack it as their witness.
-	isMissing := func(index uint32) bool {
-		return !slices.ContainsFunc(s.nodes, func(m *member) bool { return s.node(m).Index == index && !m.hasEnded() })
-	}
-	waitsForMissing := func(m *member) bool {
-		return !m.hasEnded() && slices.ContainsFunc(s.node(m).Status(false).GetClockWaitsFor(), isMissing)
-	}
-	awaitAll(began, " to serve, or a clock to wait for a missing node", func(status *pb.NodeStatus) bool {
-		return status.GetServing() || status != nil && slices.ContainsFunc(s.nodes, waitsForMissing)
-	})
+	// The word reaches only nodes that are up, and an operator would see that they are.
+	awaitAll(began, " to serve", (*pb.NodeStatus).GetServing)
 	// It fails where no group needs it, as with five replicas. Then all must have leaders without it.
 	if exec.Command(s.binary, "release", "--cluster", s.cluster.Path, "--accept-data-loss").Run() != nil {
 		s.meridian("status", "--wait", "led", "--timeout-s", "10")

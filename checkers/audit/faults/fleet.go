@@ -22,8 +22,10 @@ type member struct {
 	Pid     int
 	DataDir string `json:"data_dir"`
 	Retired bool
-	State   string // Of a reference.
-	killed  bool   // Its Pid may since have gone to another process.
+	// Of a master.
+	Serving bool
+	Booked  json.Number `json:"booked_offset_ns"`
+	killed  bool        // Its Pid may since have gone to another process.
 }
 
 // A fleet's methods panic with a failure, which ends the faults and is recorded.
@@ -77,9 +79,6 @@ func (f *fleet) awaitWhole() {
 	must(err)
 	for i, master := range file.Masters {
 		f.masters[i].Region = master.Region
-	}
-	if file.Masters[0].External {
-		f.masters = nil // They take no orders.
 	}
 	must(f.cluster.Refresh())
 }

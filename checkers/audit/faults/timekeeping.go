@@ -1,19 +1,18 @@
 package faults
 
 import (
+	"encoding/json"
 	"fmt"
-	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // These strike at the sources of time, and at the edge of "one wrong machine at a time".
 var timekeeping = []episode{
-	{"reference-killed", func(s *scene) { s.killReference(false) }},
-	{"reference-lost", func(s *scene) { s.killReference(true) }},
+	{"reference-killed", (*scene).killReference},
+	{"master-lost", (*scene).loseMaster},
 	{"reference-frozen", func(s *scene) { s.misleadReference(3, "freeze", "2s") }},
 	{"reference-stepped", func(s *scene) {
 		s.misleadReference(1, "jump", s.oneOf("-50ms", "-3s", "-3600s"))
@@ -23,62 +22,70 @@ var timekeeping = []episode{
 	{"clocks-in-turn", (*scene).clocksInTurn},
 }
 
-// activeReference waits until the other two stand by.
-func (s *scene) activeReference() (int, *member) {
-	for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(50 * time.Millisecond) {
-		s.awaitWhole()
-		place, err := s.cluster.ActiveReference()
-		ready := err == nil
-		for i, reference := range s.references {
-			ready = ready && (reference.State == "standby" && i != place || reference.State == "active" && i == place)
-		}
-		if ready {
-			return place, s.references[place]
-		}
-	}
-	panic(failure{fmt.Errorf("there is no active reference with two standbys")})
+// anyReference picks one. The other two outvote it.
+func (s *scene) anyReference() *member {
+	return s.references[s.random.IntN(len(s.references))]
 }
 
 // killReference leaves no time to recover: a fault of one reference's host "stops no payment".
-func (s *scene) killReference(losesFile bool) {
-	place, active := s.activeReference()
-	s.kill(active)
+func (s *scene) killReference() {
+	reference := s.anyReference()
+	s.kill(reference)
 	s.othersServe(0, 6)
-	if losesFile {
-		file, err := s.cluster.File()
-		must(err)
-		must(os.Remove(filepath.Join(filepath.Dir(s.cluster.Path), file.References[place].StateFile)))
-	}
-	s.start(active)
-	s.activeReference()
+	s.start(reference)
+}
+
+// loseMaster reboots a master without its file. That stops no payment either, and it must serve again by itself.
+func (s *scene) loseMaster() {
+	master := s.masters[s.random.IntN(len(s.masters))]
+	s.kill(master)
+	s.othersServe(0, 6)
+	file, err := s.cluster.File()
+	must(err)
+	must(os.Remove(filepath.Join(filepath.Dir(s.cluster.Path), master.Name+".ceiling")))
+	must(os.Remove(fmt.Sprintf("/dev/shm/meridian-%s-%s.clock", file.ID, master.Name)))
+	s.start(master)
+	s.awaitMasters()
+	s.toAll(s.masters, "heal")
+	s.awaitEveryMaster("to serve", func(m *member) bool { return m.Serving })
 }
 
 func (s *scene) misleadReference(seconds float64, kind ...string) {
-	_, active := s.activeReference()
-	s.cluster.WhileLineIsWrong(func() {
-		s.fault(active, kind...)
-		s.pause(seconds, seconds)
-		s.fault(active, "heal")
-		s.activeReference()
+	reference := s.anyReference()
+	s.fault(reference, kind...)
+	s.pause(seconds, seconds)
+	s.fault(reference, "heal")
+	s.pause(1, 1)
+}
+
+func (s *scene) awaitEveryMaster(what string, isSo func(*member) bool) {
+	await(time.Minute, "every master "+what, func() bool {
+		var status struct{ Masters []*member }
+		// It exits with 1 while a group is electing.
+		said, _ := s.command("status", "--json").Output()
+		return json.Unmarshal(said, &status) == nil && !slices.ContainsFunc(status.Masters, func(m *member) bool { return !isSo(m) })
 	})
 }
 
-// stepSources steps all masters together, and back. Meanwhile either line counts as true time, and
-// the rules of order hold as ever.
+// stepSources steps the sources of all masters together, and back. That stops no payment, and the rules of order hold as ever.
 func (s *scene) stepSources(by time.Duration) {
-	// A request from before the step may be stamped after it.
-	start := s.cluster.Now() - int64(by.Abs())
-	for _, order := range [][]string{{"lie", fmt.Sprintf("%dms", by.Milliseconds())}, {"heal"}} {
-		began := time.Now()
-		var orders errgroup.Group
-		for _, master := range s.masters {
-			orders.Go(func() error { return s.command(append([]string{"fault", master.Name}, order...)...).Run() })
-		}
-		must(orders.Wait())
-		log.Printf("  the masters stepped within %v; the promises allow 5s", time.Since(began).Round(time.Millisecond))
-		s.pause(2, 2)
-	}
-	s.cluster.NoteStep(start, by)
+	start := s.cluster.Now()
+	s.together(s.masters, "step", by.String())
+	s.othersServe(0, 2)
+	s.endStep(start, by)
+}
+
+// endStep puts the sources right. The masters have followed the step at 100 ppm only, so however large it was,
+// timestamps must have stayed near true time.
+func (s *scene) endStep(start int64, by time.Duration) {
+	const near = 3 * time.Millisecond
+	s.together(s.masters, "heal")
+	s.together(s.masters, "step", (-by).String())
+	s.pause(2, 2)
+	s.awaitEveryMaster("to absorb its offset", func(m *member) bool { return m.Booked == "0" })
+	s.pause(1, 1)
+	s.cluster.NoteStep(start, near)
+	s.cluster.NoteStep(start, -near)
 }
 
 // clocksInTurn puts a second clock wrong, by the same amount, as soon as the first is right again.

@@ -37,8 +37,7 @@ const (
 	OpCutOff    Op = "cut-off"   // Node could reach no majority of any group from Start to End.
 	OpPause     Op = "pause"     // From Start to End Node could keep a patient transfer waiting for Nanos at most.
 	OpStatus    Op = "status"    // The Result is OK if `meridian status` said what Expect names, which was true.
-	OpLine      Op = "line"      // From Start to End the active reference's line was Nanos above the recorder's clock.
-	OpStep      Op = "step"      // From Start to End all sources may have been off by Nanos.
+	OpStep      Op = "step"      // From Start to End timestamps may have been off true time by Nanos.
 	OpWriteOff  Op = "write-off" // One was ordered after Start.
 	OpLoss      Op = "loss"      // A write-off may have lost what was decided from Start to End. The command named Commits as half applied.
 	OpReached   Op = "reached"   // The nodes did what Detail names Count times.
