@@ -229,18 +229,19 @@ groups:
           action: "Check the masters of its region, and the network to them."
 
       - alert: MeridianTimeStepped
-        expr: count(increase(meridian_clock_steps_total[5m]) > 0) > 1
-        labels: { severity: page }
+        expr: max(abs(meridian_clock_offset_seconds)) > 0.01
+        for: 1m
+        labels: { severity: ticket }
         annotations:
-          summary: "Time stepped on {{ $value }} nodes, so their sources probably stepped together."
-          action: "`meridian_clock_last_step_seconds` says how far. After a step back, payments wait until it is made up."
+          summary: "Timestamps are {{ $value | humanizeDuration }} off the time sources, which have stepped."
+          action: "Payments go on in order. If the sources are wrong, put them right. See \"The time sources have stepped\" in the runbook."
 
       - alert: MeridianClockWentBack
         expr: increase(meridian_clock_behind_total[15m]) > 0
         labels: { severity: ticket }
         annotations:
           summary: "The clock of {{ $labels.instance }} fell below a time that had already passed."
-          action: "On all nodes at once, the time sources have stepped back, and the nodes wait until they catch up. On one, suspect that machine."
+          action: "On all nodes at once, too many masters lie or have lost their disks, and the nodes wait until they catch up. On one, suspect that machine."
 
       - alert: MeridianTimeFarBehind
         expr: >

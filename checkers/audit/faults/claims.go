@@ -116,6 +116,6 @@ func (s *scene) clockbound() {
 	if watch(6 * time.Second); watch(time.Second) > 0 {
 		s.cluster.Broken("", "clockbound's bound is still valid 6 s after its death")
 	}
-	s.endStep(start, step)
+	s.endStep(start)
 	s.paysAgain()
 }

@@ -72,15 +72,14 @@ func (s *scene) stepSources(by time.Duration) {
 	start := s.cluster.Now()
 	s.together(s.masters, "step", by.String())
 	s.othersServe(0, 2)
-	s.endStep(start, by)
+	s.endStep(start)
 }
 
 // endStep puts the sources right. The masters have followed the step at 100 ppm only, so however large it was,
 // timestamps must have stayed near true time.
-func (s *scene) endStep(start int64, by time.Duration) {
+func (s *scene) endStep(start int64) {
 	const near = 3 * time.Millisecond
 	s.together(s.masters, "heal")
-	s.together(s.masters, "step", (-by).String())
 	s.pause(2, 2)
 	s.awaitEveryMaster("to absorb its offset", func(m *member) bool { return m.Booked == "0" })
 	s.pause(1, 1)

@@ -6,12 +6,11 @@ use std::time::Duration;
 use meridian_cluster::{ClusterFile, Reference};
 use meridian_fleet::LinkFault;
 use meridian_fleet::disk::DiskFault;
-use meridian_time::{ERROR_BOUND_MAX, Span};
-use meridian_timekeeper::{
-    Clock, ClockOptions, Diagnostics, Fault, allow_creation, cluster, run_until_terminated,
-};
+use meridian_time::{ERROR_BOUND_MAX, Interval, Span};
+use meridian_timekeeper::{Clock, ClockOptions, Diagnostics, Fault, cluster, run_until_terminated};
 
 use crate::common::{ClusterArg, Output, Usage, table};
+use crate::operate::masters;
 
 #[derive(clap::Args)]
 pub struct ReferenceArgs {
@@ -20,8 +19,8 @@ pub struct ReferenceArgs {
     /// Which of the file's references this is. [default: those whose address is this host's]
     #[arg(long)]
     name: Option<String>,
-    /// Let it begin time from the system clock if nobody knows of an earlier time, and exit. `init` and
-    /// `up` do this for a new cluster. It also states that no copy of this reference runs elsewhere.
+    /// Let the masters that run from this cluster file begin the time without the missing ones, as
+    /// `master --release` does, and exit. `init` does this for a new cluster.
     #[arg(long)]
     create: bool,
     /// Listen beyond loopback although the cluster has no secrets.
@@ -35,14 +34,14 @@ pub fn reference(args: ReferenceArgs) -> anyhow::Result<()> {
         it.address.resolve().is_ok_and(|address| UdpSocket::bind((address.ip(), 0)).is_ok())
     };
     let references = match &args.name {
-        Some(name) => vec![file.reference(name)?.1],
+        Some(name) => vec![file.reference(name)?],
         None => file.references.iter().filter(is_here).collect(),
     };
     if references.is_empty() {
         return Err(Usage("no reference has an address of this host; give --name".into()).into());
     }
     if args.create {
-        return references.iter().try_for_each(|it| allow_creation(&file.locate(&it.state_file)));
+        return references.iter().try_for_each(|it| cluster::allow_creation(&file, &it.name));
     }
     let start = |Reference { name, .. }: &Reference| {
         let (reference, fault_port) = cluster::start_reference(&file, name, args.insecure)?;
@@ -59,6 +58,10 @@ pub struct MasterArgs {
     /// Which of the file's masters this is.
     #[arg(long)]
     name: String,
+    /// Let the running master restart the time without the masters that it waits for, and exit. If those have told a
+    /// later time, and the sources are behind that, timestamps can go back.
+    #[arg(long)]
+    release: bool,
     /// Listen beyond loopback although the cluster has no secrets.
     #[arg(long)]
     insecure: bool,
@@ -66,10 +69,15 @@ pub struct MasterArgs {
 
 pub fn master(args: MasterArgs) -> anyhow::Result<()> {
     let file = args.cluster.load()?;
+    if args.release {
+        cluster::release_master(&file, &args.name)?;
+        eprintln!("Released {}. `meridian status` shows when it serves.", args.name);
+        return Ok(());
+    }
     run_until_terminated(|| {
-        let (master, fault_port) = cluster::start_master(&file, &args.name, args.insecure)?;
-        tracing::info!(address = %master.address(), "{} is listening", args.name);
-        Ok((master, fault_port))
+        let master = cluster::start_master(&file, &args.name, args.insecure)?;
+        tracing::info!(address = %master.server.address(), "{} is listening", args.name);
+        Ok(master)
     })
 }
 
@@ -90,6 +98,7 @@ Faults of a node:
   hang-disk            whatever needs its disk waits, except reads from the page cache
 Faults of a master:
   lose-reference 30ms  it runs on its own clock, says so, and adds this to its error bound
+  step 1s              its source is off by this much; on all masters it is like a leap second
   lie 5ms              it is off by this much, with its usual bound
   lie-narrow 50us      it is off by this much, and claims to be exact
   lie-slide 100ppm     it slides away from true time at this rate
@@ -184,7 +193,7 @@ fn options_in(file: &ClusterFile, region: u16) -> anyhow::Result<ClockOptions> {
     if u32::from(region) >= file.regions {
         return Err(Usage(format!("the cluster has no region {region}")).into());
     }
-    cluster::clock_options(file, region)
+    cluster::clock_options(file, region, None)
 }
 
 #[derive(clap::Args)]
@@ -204,59 +213,51 @@ pub fn show(args: ClockArgs) -> anyhow::Result<()> {
     let _ = clock.wait_until_serving(Duration::from_secs(2));
     // The clock serves once a few masters have answered. Give the slower ones their say.
     std::thread::sleep(Duration::from_millis(400));
-    let first = clock.diagnostics();
-    args.output.print(&first, describe)?;
-    if file.references.is_empty() {
-        std::thread::sleep(GROWTH_WATCH.to_duration());
-        let masters = file.masters_to_ask(args.region);
-        for ((master, then), now) in masters.zip(first.sources).zip(clock.diagnostics().sources) {
-            // Meridian's own renew their bound twice a second, so only its size says anything.
-            let then = if master.external { then.stated_bound } else { now.stated_bound };
-            if let Some(warning) = then.zip(now.stated_bound).and_then(warning) {
-                eprintln!("Warning: the bound of {} {warning}", master.name);
-            }
+    let answers = cluster::ask_masters(&file)?;
+    let states =
+        file.masters_to_ask(args.region).map(|it| masters::state(&file, answers.get(&*it.name)));
+    let (diagnostics, now) = (clock.diagnostics(), clock.read());
+    let report = Report {
+        clock: diagnostics,
+        source_time: now.source_time().ok(),
+        states: states.collect(),
+    };
+    args.output.print(&report, describe)?;
+    for source in &report.clock.sources {
+        if let Some(bound) = source.stated_bound.filter(|&it| it * 2 > ERROR_BOUND_MAX) {
+            eprintln!(
+                "Warning: the bound of {} is {bound}, and the limit is {ERROR_BOUND_MAX}. If it follows chronyd, \
+                 `minpoll 2 maxpoll 2` there keeps it low.",
+                source.name
+            );
         }
     }
-    clock.read().interval?;
+    now.interval?;
     Ok(())
 }
 
-const GROWTH_WATCH: Span = Span::from_secs(1);
-/// By default chronyd and ntpd come to ask their own source only this often.
-const STOCK_POLL_MAX_S: i64 = 1_024;
-/// A bound travels in steps of 15 µs, so less may be rounding.
-const GROWTH_MIN: Span = Span::from_micros(20);
-
-/// From a source's stated bounds, [`GROWTH_WATCH`] apart.
-fn warning((then, now): (Span, Span)) -> Option<String> {
-    let growth = now - then;
-    let left_s =
-        (growth >= GROWTH_MIN).then(|| (ERROR_BOUND_MAX - now).as_nanos() / growth.as_nanos());
-    let fact = match left_s {
-        Some(left_s @ 0..=STOCK_POLL_MAX_S) => format!(
-            "grows by {growth} a second. It will pass {ERROR_BOUND_MAX} in {left_s} s, unless that \
-             server hears its own source first"
-        ),
-        _ if now * 2 > ERROR_BOUND_MAX => format!("is {now}, and the limit is {ERROR_BOUND_MAX}"),
-        _ => return None,
-    };
-    Some(format!("{fact}. For chronyd, `minpoll 2 maxpoll 2` keeps it low."))
+#[derive(serde::Serialize)]
+struct Report {
+    #[serde(flatten)]
+    clock: Diagnostics,
+    /// The agreed time less the booked offset.
+    source_time: Option<Interval>,
+    /// What each master says of itself.
+    states: Vec<String>,
 }
 
-fn describe(clock: &Diagnostics) -> String {
+fn describe(Report { clock, source_time, states }: &Report) -> String {
     let shown = |span: Option<Span>| span.map_or("-".into(), |span| span.to_string());
-    let rows = clock.sources.iter().map(|source| {
+    let rows = clock.sources.iter().zip(states).map(|(source, state)| {
         let doubt = source.doubt.map_or(String::new(), |doubt| doubt.to_string());
-        let [offset, bound, trip] =
-            [source.offset, source.error_bound, source.round_trip].map(shown);
-        [source.name.clone(), offset, bound, trip, doubt]
+        let [offset, bound, trip, booked] =
+            [source.offset, source.error_bound, source.round_trip, source.booked].map(shown);
+        [source.name.clone(), offset, bound, trip, booked, state.clone(), doubt]
     });
-    let masters = table(["MASTER", "OFFSET", "BOUND", "ROUND TRIP", "DOUBT"], rows);
-    match clock.agreed.filter(|_| clock.serving) {
-        Some(now) => {
-            let (earliest, latest, bound) = (now.earliest, now.latest, now.error_bound());
-            format!("earliest {earliest}\nlatest   {latest}\nbound    {bound}\n\n{masters}")
-        }
-        None => masters,
-    }
+    let masters =
+        table(["MASTER", "OFFSET", "BOUND", "ROUND TRIP", "BOOKED", "STATE", "DOUBT"], rows);
+    let Some(now) = source_time else { return masters };
+    let (earliest, latest, bound) = (now.earliest, now.latest, now.error_bound());
+    let offset = masters::describe_offset(clock.offset).map_or(String::new(), |it| it + "\n");
+    format!("earliest {earliest}\nlatest   {latest}\nbound    {bound}\n{offset}\n{masters}")
 }

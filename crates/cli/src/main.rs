@@ -65,7 +65,7 @@ enum Command {
     Restore(backup::restore::Args),
     /// Add, revoke and list the tokens of a running cluster.
     Token(operate::token::Args),
-    /// Replace the nodes' certificates and their authority, or revoke a retired node's.
+    /// Replace the nodes' certificates, their authority or the time keys, or revoke a retired node's certificate.
     Cert(operate::cert::Args),
     /// Check a cluster file, and show where it places leaders and replicas.
     Placement(placement::Args),

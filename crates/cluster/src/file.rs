@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use meridian_model::{CommitWait, GroupId, NodeId, Sharding, Topology};
+use meridian_time::{Span, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::write_off::Fence;
@@ -41,7 +42,7 @@ pub struct ClusterFile {
     /// See [`ClusterFile::format`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub formats: Vec<crate::Upgrade>,
-    /// Three, or none when every master is an external NTP server.
+    /// Simulated sources of time, for the masters that name no real one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub references: Vec<Reference>,
     #[serde(default)]
@@ -93,9 +94,9 @@ pub struct Settings {
     pub liars: u32,
     /// How often a node asks each master of its region for the time.
     pub clock_poll_ms: u32,
-    /// Nodes add this to their masters' time. It is the way on for a ledger that has used a time far ahead.
-    #[serde(skip_serializing_if = "is_zero")]
-    pub time_offset_s: u32,
+    /// The masters tell no time below this, in seconds since 1970. It is for a ledger that is ahead of their sources.
+    #[serde(skip_serializing_if = "is_default")]
+    pub time_floor_s: u32,
     /// How long a node may be silent before other nodes stand in for its replicas. 0 is never.
     pub heal_after_s: u32,
     /// Without it, no process starts on a virtual machine that lacks VMClock.
@@ -123,17 +124,13 @@ pub enum Restores {
     Signalled,
 }
 
-fn is_zero(number: &u32) -> bool {
-    *number == 0
-}
-
 impl Default for Settings {
     fn default() -> Self {
         Self {
             commit_wait: CommitWait::default(),
             liars: 2,
             clock_poll_ms: 100,
-            time_offset_s: 0,
+            time_floor_s: 0,
             heal_after_s: 300,
             restores: None,
             trust_disks: false,
@@ -144,22 +141,19 @@ impl Default for Settings {
     }
 }
 
-/// One of the three processes that together are the simulated source of true time.
+/// A simulated source of time. It tells its host's system clock, and takes faults.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Reference {
     pub name: String,
-    /// It checks its clock against this region's masters.
     pub region: u16,
     pub machine: String,
-    /// Where it answers the masters and the other references.
+    /// Where it answers the masters.
     pub address: Address,
     /// Where its clock takes injected faults.
     pub control: Address,
     /// Listen on this interface instead of the addresses' own.
     pub bind: Option<IpAddr>,
-    /// Keeps its time from going back across a restart.
-    pub state_file: PathBuf,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,18 +164,14 @@ pub struct Master {
     pub machine: String,
     /// Where it answers NTP.
     pub address: Address,
-    /// Where it takes injected faults. An external server has none.
+    /// Where it takes injected faults.
     pub control: Option<Address>,
     /// Listen on this interface instead of the addresses' own.
     pub bind: Option<IpAddr>,
-    /// A real NTP server, which Meridian asks but does not run.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub external: bool,
-    /// An external server that does not hold the cluster's NTP key. Its answers can be forged.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub keyless: bool,
-    /// Without one, it follows the references.
+    /// Without one, it follows the references. Without those, the masters keep time among themselves.
     pub source: Option<crate::Source>,
+    /// A file in chrony's `keyfile` format, whose first key signs what it asks an NTP source.
+    pub source_key: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -275,6 +265,20 @@ impl ClusterFile {
         validate::check_successor(self, next).map_err(|problem| next.faulty(problem))
     }
 
+    /// Fails if a process that runs would have to follow more than one change of a region's masters at once.
+    pub fn check_change_of_masters(&self, next: &Self) -> Result<()> {
+        validate::check_change_of_masters(self, next).map_err(|problem| next.faulty(problem))
+    }
+
+    pub fn time_floor(&self) -> Timestamp {
+        Timestamp::ZERO + Span::from_secs(self.settings.time_floor_s.into())
+    }
+
+    /// Without, the masters keep time among themselves.
+    pub fn has_time_sources(&self) -> bool {
+        !self.references.is_empty() || self.masters.iter().any(|it| it.source.is_some())
+    }
+
     /// Replaces the file in one step, because running nodes may read it at any moment.
     pub fn save(&self) -> Result<()> {
         self.validate()?;
@@ -311,6 +315,11 @@ impl ClusterFile {
         format!("/dev/shm/meridian-{}-{master}.counts", self.id).into()
     }
 
+    /// Where that master keeps the ceiling over all times that it has told.
+    pub fn ceiling_path(&self, master: &str) -> PathBuf {
+        self.folder().join(format!("{master}.ceiling"))
+    }
+
     /// Where that master keeps the newest epoch that it has heard of.
     pub fn epoch_path(&self, master: &str) -> PathBuf {
         self.folder().join(format!("{master}.epoch"))
@@ -336,10 +345,9 @@ impl ClusterFile {
         (0..).zip(&self.nodes).filter(|(_, node)| node.retired.is_none())
     }
 
-    /// With its place in the list.
-    pub fn reference(&self, name: &str) -> Result<(usize, &Reference)> {
-        (self.references.iter().enumerate())
-            .find(|(_, reference)| reference.name == name)
+    pub fn reference(&self, name: &str) -> Result<&Reference> {
+        (self.references.iter())
+            .find(|reference| reference.name == name)
             .ok_or_else(|| Error::NoSuch { kind: "reference", name: name.to_owned() })
     }
 

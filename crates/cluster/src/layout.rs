@@ -175,7 +175,7 @@ fn bind_for(host: &str) -> Option<IpAddr> {
 }
 
 impl Reference {
-    /// Any two of them keep time, and any two pairs share one.
+    /// In a cluster on one host. Two of them outvote the third.
     pub const COUNT: usize = 3;
     pub const PORTS: u16 = 2;
 
@@ -187,7 +187,6 @@ impl Reference {
             address: Address::new(host, first_port),
             control: Address::new(host, first_port + 1),
             bind: bind_for(host),
-            state_file: PathBuf::from(format!("{name}.state")),
         }
     }
 }
@@ -203,9 +202,8 @@ impl Master {
             address: Address::new(host, first_port),
             control: Some(Address::new(host, first_port + 1)),
             bind: bind_for(host),
-            external: false,
-            keyless: false,
             source: None,
+            source_key: None,
         }
     }
 }

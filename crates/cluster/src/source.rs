@@ -9,7 +9,7 @@ use crate::Address;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Source {
-    /// It states its own bound, and is asked without a key.
+    /// It states its own bound.
     Ntp(Address),
     Ptp(PtpDevice),
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::NodeId;
 
-use crate::{ClusterFile, Node, PtpDevice, Reference, Source};
+use crate::{ClusterFile, Node, PtpDevice, Source};
 
 type Verdict = Result<(), String>;
 
@@ -12,11 +12,12 @@ const SHARDS_MAX: u32 = 1 << 16;
 /// A file outgrows a message long before this. An epoch that is typed by hand spreads and cannot be taken back.
 const EPOCH_MAX: usize = 1_000_000;
 const LANES_MAX: u16 = 256;
+const REFERENCES_MAX: usize = 3;
 const WEIGHT_MAX: u32 = 10_000;
-/// At 200 ppm, a longer wait between polls alone spends a fifth of the 10 ms error limit.
-const POLL_MS_MAX: u32 = 10_000;
-/// At their 900 ppm, and with the jitter, a longer one passes that limit before the next poll.
-const POLL_MS_MAX_UNDER_REFERENCES: u32 = 8_000;
+/// A sample of a master lasts 10 s, and a clock must outlive a few lost ones.
+pub(crate) const POLL_MS_MAX: u32 = 2_000;
+/// NTP's timestamps end in 2104.
+const FLOOR_S_MAX: u32 = 4_133_980_800;
 
 macro_rules! require {
     ($condition:expr, $($problem:tt)+) => {
@@ -35,7 +36,6 @@ pub(crate) fn is_plain_name(name: &str) -> bool {
 pub(crate) fn check(cluster: &ClusterFile) -> Verdict {
     check_sizes(cluster)?;
     check_names_and_ports(cluster)?;
-    check_references(cluster)?;
     check_masters(cluster)?;
     check_nodes(cluster)?;
     cluster.check_credentials()?;
@@ -70,14 +70,11 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
         "`replicas` is {replicas}, but must be 1, 3, 5 or 7"
     );
     let poll = cluster.settings.clock_poll_ms;
+    let floor = cluster.settings.time_floor_s;
+    require!(floor <= FLOOR_S_MAX, "`time_floor_s` is {floor}, which is after the year 2100");
     require!(
         (1..=POLL_MS_MAX).contains(&poll),
         "`clock_poll_ms` is {poll}, but must be from 1 to {POLL_MS_MAX}"
-    );
-    require!(
-        cluster.references.is_empty() || poll <= POLL_MS_MAX_UNDER_REFERENCES,
-        "`clock_poll_ms` is {poll}, but under the simulated references a clock would lose the time \
-         between polls: it must be at most {POLL_MS_MAX_UNDER_REFERENCES}"
     );
     Ok(())
 }
@@ -113,56 +110,41 @@ fn check_names_and_ports(cluster: &ClusterFile) -> Verdict {
     Ok(())
 }
 
-fn check_references(cluster: &ClusterFile) -> Verdict {
-    let (count, wanted) = (cluster.references.len(), Reference::COUNT);
-    require!(count == 0 || count == wanted, "there are {count} references, but must be {wanted}");
-    let mut machines: BTreeSet<_> = cluster.references.iter().map(|it| &it.machine).collect();
-    let used = machines.len();
-    machines.extend(cluster.masters.iter().filter(|it| !it.external).map(|it| &it.machine));
-    // With fewer machines than that, one of them has most of the masters too.
-    require!(
-        used >= count.min(machines.len()),
-        "the references are on {used} machines, so one wrong clock could outvote the rest"
-    );
-    let files: BTreeSet<_> =
-        cluster.references.iter().map(|it| (&it.address.host, &it.state_file)).collect();
-    require!(files.len() == count, "two references have the same `state_file` on one host");
-    Ok(())
-}
-
 fn check_masters(cluster: &ClusterFile) -> Verdict {
     for master in &cluster.masters {
         let name = &master.name;
-        if master.external {
-            require!(
-                master.control.is_none() && master.bind.is_none() && master.source.is_none(),
-                "the master `{name}` is external, so it has no `control`, `bind` or `source`"
-            );
-        } else {
-            require!(!master.keyless, "the master `{name}` cannot be `keyless` unless `external`");
-            require!(
-                !cluster.references.is_empty() || master.source.is_some(),
-                "the master `{name}` needs [[references]], unless it is `external` or has a `source`"
-            );
-            require!(
-                cluster.references.is_empty() || master.source.is_none(),
-                "the master `{name}` has a `source`, with which [[references]] would disagree: give \
-                 every master a source, and remove the references"
-            );
-            require!(
-                !matches!(
-                    master.source,
-                    Some(Source::Ptp(PtpDevice { error_us: None, error_file: None, .. }))
-                ),
-                "the PTP clock of `{name}` needs `error_us` or `error_file`"
-            );
-        }
+        require!(
+            cluster.references.is_empty() || master.source.is_none(),
+            "the master `{name}` has a `source`, with which [[references]] would disagree: give \
+             every master a source, and remove the references"
+        );
+        require!(
+            master.source.is_some() == cluster.masters[0].source.is_some(),
+            "only one of the masters `{}` and `{name}` has a `source`: give one to all, or to none",
+            cluster.masters[0].name
+        );
+        require!(
+            !matches!(
+                master.source,
+                Some(Source::Ptp(PtpDevice { error_us: None, error_file: None, .. }))
+            ),
+            "the PTP clock of `{name}` needs `error_us` or `error_file`"
+        );
+        require!(
+            master.source_key.is_none() || matches!(master.source, Some(Source::Ntp(_))),
+            "the master `{name}` has a `source_key`, but follows no NTP server"
+        );
     }
-    let liars = u64::from(cluster.settings.liars);
     require!(
-        !cluster.masters.is_empty() || !cluster.references.is_empty(),
-        "there is no source of time: add [[references]] or external masters"
+        cluster.regions == 1 || cluster.has_time_sources(),
+        "the masters of several regions need a common source of time: give each a `source` (`follows=` \
+         in a list of hosts)"
     );
+    require!(
+        cluster.references.len() <= REFERENCES_MAX,
+        "there can be only {REFERENCES_MAX} references"
+    );
+    let liars = u64::from(cluster.settings.liars);
     for region in 0..cluster.regions as u16 {
         let machines = cluster.masters_to_ask(region).count();
         require!(
@@ -253,6 +235,22 @@ fn check_pins(cluster: &ClusterFile) -> Verdict {
         require!(
             node.region == cluster.sharding().home_region(group),
             "group {group} is pinned to `{name}`, which is outside its home region"
+        );
+    }
+    Ok(())
+}
+
+/// Quorums of two lists share a master only if the lists differ by one.
+pub(crate) fn check_change_of_masters(old: &ClusterFile, new: &ClusterFile) -> Verdict {
+    require!(old.id == new.id, "it belongs to cluster {}, not {}", new.id, old.id);
+    for region in 0..old.regions as u16 {
+        let [before, after] =
+            [old, new].map(|it| BTreeSet::from_iter(it.masters_to_ask(region).map(|it| &*it.name)));
+        let changed = Vec::from_iter(before.symmetric_difference(&after).copied());
+        require!(
+            changed.len() <= 1,
+            "it adds or removes the masters {} at once. Add or remove one at a time, 10 s apart",
+            changed.join(", ")
         );
     }
     Ok(())

@@ -76,7 +76,7 @@ fn each_fault_is_named() {
         ("liars = 2", "liars = 3", "`liars = 3` needs 7"),
         ("machine = \"master1\"", "machine = \"master0\"", "masters on 4 machines"),
         ("shards = 64\n", "", "missing field `shards`"),
-        ("clock_poll_ms = 100", "clock_poll_ms = 10000", "must be at most 8000"),
+        ("clock_poll_ms = 100", "clock_poll_ms = 10000", "must be from 1 to 2000"),
         ("shards = 64", "shards = 0", "`shards` is 0"),
         ("groups = 64", "groups = 65", "`groups` is 65"),
         ("replicas = 3", "replicas = 2", "must be 1, 3, 5 or 7"),
@@ -137,7 +137,10 @@ fn secrets_are_private_and_never_printed() {
     assert_eq!(tokens[1].hash(), Some(meridian_cluster::hash_of(payer.expose().as_bytes())));
     assert!(!std::fs::read_to_string(&cluster.path).unwrap().contains(payer.expose()));
     assert!(!format!("{tokens:?} {payer:?}").contains(payer.expose()));
-    assert_eq!(format!("{:?}", secrets.ntp_keys().unwrap()[0].bytes), "<secret>");
+    assert_eq!(
+        format!("{:?}", secrets.time_keys(None).unwrap().towards("master0").unwrap()[0].bytes),
+        "<secret>"
+    );
 
     let exposed = std::fs::Permissions::from_mode(0o644);
     std::fs::set_permissions(folder.path().join("secrets/payer.token"), exposed).unwrap();

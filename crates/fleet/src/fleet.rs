@@ -9,7 +9,6 @@ use anyhow::{Context, Result, bail, ensure};
 use meridian_api::pb::CutLinksRequest;
 use meridian_cluster::{Change, ClusterFile, FILE_NAME, LocalLayout};
 use meridian_model::NodeId;
-use meridian_timekeeper::allow_creation;
 use rustix::process::Signal;
 
 use crate::{Goal, Lifetime, Ports, Process, Surveyor, block_on, running, spawn};
@@ -79,9 +78,6 @@ impl Fleet {
         let mut fleet = Self::of(binary, cluster, lifetime);
         fleet._ports = ports;
         format(&fleet)?;
-        for reference in &fleet.cluster.references {
-            allow_creation(&fleet.cluster.locate(&reference.state_file))?;
-        }
         std::fs::rename(&fleet.cluster.path, &path)?;
         File::open(&folder)?.sync_all()?;
         fleet.cluster.path = path;
@@ -164,7 +160,7 @@ impl Fleet {
     /// The processes that should run. A retired node does until it has been dismissed.
     pub fn names(&self) -> Vec<String> {
         let references = self.cluster.references.iter().map(|it| &*it.name);
-        let masters = self.cluster.masters.iter().filter(|it| !it.external).map(|it| &*it.name);
+        let masters = self.cluster.masters.iter().map(|it| &*it.name);
         let nodes = self.cluster.nodes.iter();
         let nodes = nodes.filter(|it| it.retired.is_none() || !self.dismissal(&it.name).exists());
         references.chain(masters).chain(nodes.map(|it| &*it.name)).map(str::to_owned).collect()

@@ -40,14 +40,13 @@ impl Survey<'_> {
         awaited
     }
 
-    /// In words: whom the clocks and the replicas of leaderless groups wait for, and what ends that.
+    /// In words: whom the replicas of leaderless groups wait for, and what ends that.
     pub fn waits(&self) -> Option<String> {
         let old_files = self.old_files(0..self.cluster.groups);
-        let groups = old_files
+        old_files
             .or_else(|| self.frozen())
             .or_else(|| self.holds())
-            .or_else(|| self.lost_majorities());
-        [groups, self.clock_waits()].into_iter().flatten().reduce(|all, next| all + "\n" + &next)
+            .or_else(|| self.lost_majorities())
     }
 
     /// The wait of those groups for a file that only the masters know of. A replica names its own node for that.
@@ -63,43 +62,6 @@ impl Survey<'_> {
                  safe. If that file is lost, and no held disk was emptied or restored from an older \
                  copy, `meridian release` ends the wait. If one was, or if that is refused, see the \
                  runbook, under \"Shards have no leader\"."
-            )
-        })
-    }
-
-    /// The nodes that the clocks wait for. There are none while two nodes serve, since those let the others in.
-    pub fn awaited_by_clocks(&self) -> BTreeSet<u32> {
-        let up = || self.nodes.iter().flatten();
-        let is_stopped = up().filter(|it| it.serving).count() < 2;
-        let is_silent = |&it: &u32| self.nodes.get(it as usize).is_some_and(Result::is_err);
-        let awaited = up().flat_map(|it| it.clock_waits_for.iter().copied());
-        awaited.filter(|it| is_stopped && is_silent(it)).collect()
-    }
-
-    /// The nodes whose clocks a release would let count beside a missing one.
-    pub fn doubted_clocks(&self) -> BTreeSet<u32> {
-        let nodes = (0..).zip(&self.nodes);
-        nodes
-            .filter(|it| it.1.as_ref().is_ok_and(|it| it.saved_time_in_doubt))
-            .map(|it| it.0)
-            .collect()
-    }
-
-    fn clock_waits(&self) -> Option<String> {
-        let (awaited, doubted) = (self.awaited_by_clocks(), self.doubted_clocks());
-        let release = match self.names(doubted) {
-            names if names.is_empty() => names,
-            names => format!(
-                " If you cannot, and no disk of {names} was emptied or restored from an older copy, run \
-                 `meridian release`."
-            ),
-        };
-        (!awaited.is_empty()).then(|| {
-            format!(
-                "The clocks wait for {}, which may know of a later time. Start those: that is always \
-                 safe.{release} If the wait lasts over a minute and they are gone for good, `replace` \
-                 them and run `meridian release --write-off` of them.",
-                self.names(awaited)
             )
         })
     }
@@ -153,7 +115,7 @@ impl Survey<'_> {
             holders.extend(held.iter().map(|it| u32::from(it.0)));
             awaited.extend(held.iter().flat_map(|it| &it.1.waiting_for));
         }
-        let (remedy, stock, groups) = (self.remedy(&groups), self.stock_servers(), groups.len());
+        let (remedy, groups) = (self.remedy(&groups), groups.len());
         let (holders, awaited) = (self.names(holders), self.names(awaited));
         let release = match may_release {
             true => {
@@ -170,19 +132,9 @@ impl Survey<'_> {
                 "{groups} groups are held on {holders}, and wait for {awaited}, which may know of later \
                  transfers. {remedy} {release} it takes \
                  `meridian release --write-off` of the nodes that are switched off or have lost their \
-                 data.{stock}"
+                 data."
             )
         })
-    }
-
-    fn stock_servers(&self) -> &'static str {
-        match self.cluster.masters.iter().any(|it| it.external) {
-            true => {
-                " Stock NTP servers remember no cluster file, so voters that start together wait for \
-                 every node. Masters that `follows=` those servers avoid that."
-            }
-            false => "",
-        }
     }
 
     /// A sentence on what is always safe. It is no use to start a node that answers, nor to reach one that has no data.

@@ -29,9 +29,8 @@ fn the_term_of_a_removed_replica_deposes_nobody_unless_it_has_a_leader() {
 }
 
 /// Group 0 is held on node 0, which has the longest log, and the other two wait for that node.
-fn advice(has_stock_servers: bool) -> String {
-    let mut cluster = LocalLayout::default().found(".".as_ref(), 1000);
-    cluster.masters.iter_mut().for_each(|it| it.external = has_stock_servers);
+fn advice() -> String {
+    let cluster = LocalLayout::default().found(".".as_ref(), 1000);
     let node = |role: Role, last_index, waiting_for: &[u32]| {
         let (role, waiting_for, voters) = (role.into(), waiting_for.to_vec(), vec![0, 1, 2]);
         let it = GroupStatus { role, last_index, waiting_for, voters, ..GroupStatus::default() };
@@ -45,10 +44,5 @@ fn advice(has_stock_servers: bool) -> String {
 
 #[test]
 fn no_release_is_advised_of_an_emptied_disk() {
-    assert!(advice(false).contains("no held disk was emptied"));
-}
-
-#[test]
-fn held_groups_are_told_of_masters_that_follow_only_under_stock_servers() {
-    assert_eq!([false, true].map(|it| advice(it).contains("`follows=`")), [false, true]);
+    assert!(advice().contains("no held disk was emptied"));
 }

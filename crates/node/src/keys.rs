@@ -98,8 +98,9 @@ impl Node {
             .map_or_else(|_| system_seconds(), |now| self.seconds_at(now.earliest))
     }
 
+    /// By the ledger's time or its sources', whichever is lower, so that a wrong step forward ends no token.
     fn seconds_at(&self, time: Timestamp) -> i64 {
-        time.as_nanos() / 1_000_000_000 - i64::from(self.cluster.load().settings.time_offset_s)
+        (time - self.clock.read().offset.max(Span::ZERO)).as_nanos() / 1_000_000_000
     }
 
     /// An expiry is final to a caller. So the node's clock counts only as far as another machine or the system clock bears it out.

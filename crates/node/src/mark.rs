@@ -177,7 +177,7 @@ impl Reminding for MarkFile {
 fn rememberers(cluster: &ClusterFile, me: NodeId) -> Rememberers {
     let node = &cluster.nodes[usize::from(me)];
     let masters = cluster.masters_to_ask(node.region);
-    let masters = masters.filter(|it| !it.external && it.machine != node.machine);
+    let masters = masters.filter(|it| it.machine != node.machine);
     Rememberers::new(masters.map(|it| it.name.clone()).collect(), cluster.settings.liars as usize)
 }
 

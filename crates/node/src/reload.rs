@@ -14,14 +14,12 @@ use std::time::{Duration, Instant};
 use meridian_cluster::{Change, ClusterFile, Vote};
 use meridian_engine::Input;
 use meridian_model::NodeId;
-use meridian_timekeeper::cluster::node_clock_options;
+use meridian_timekeeper::cluster::clock_options;
 use tokio::task::spawn_blocking;
 
 use crate::Node;
 use crate::peers::Peer;
 
-/// Well within a clock's pause after a step, so that nodes whose files change together never serve
-/// from the old masters and the new ones at once.
 const PERIOD: Duration = Duration::from_millis(100);
 
 /// Some file systems keep times to the second, or to two.
@@ -233,16 +231,17 @@ impl Node {
         current: &ClusterFile,
         next: &ClusterFile,
     ) -> meridian_cluster::Result<()> {
-        let region = next.nodes[usize::from(self.id)].region;
-        let asking = |it: &ClusterFile| {
-            (it.settings.liars, it.settings.clock_poll_ms, it.settings.time_offset_s)
-        };
+        current.check_change_of_masters(next)?;
+        let meridian_cluster::Node { name, region, .. } = &next.nodes[usize::from(self.id)];
+        let region = *region;
+        let asking = |it: &ClusterFile| (it.settings.liars, it.settings.clock_poll_ms);
         if asking(current) == asking(next)
             && current.masters_to_ask(region).eq(next.masters_to_ask(region))
         {
             return Ok(());
         }
-        let change = || anyhow::Ok(self.clock.change_sources(node_clock_options(next, region)?)?);
+        let change =
+            || anyhow::Ok(self.clock.change_sources(clock_options(next, region, Some(name))?)?);
         change().map_err(|error| meridian_cluster::Error::Faulty {
             path: next.path.clone(),
             problem: format!("its masters cannot be followed: {error:#}"),

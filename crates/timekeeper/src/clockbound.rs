@@ -1,7 +1,7 @@
 //! Publishes a [`Clock`] in the shared memory of ClockBound 2, whose readers take the system clock
 //! and add a bound either way.
 //!
-//! So the bound is the distance from the system clock to the far end of our interval. Readers age it
+//! So the bound is the distance from the system clock to the far end of our interval, less any booked offset. Readers age it
 //! by themselves, and it stays true if this process is paused or killed, unless the system clock steps.
 //!
 //! A restore or a migration of the machine voids all that the clock has measured. Readers may run before we do,
@@ -69,14 +69,15 @@ impl Publisher {
         let writer = ShmWriter::new(path).with_context(cannot)?;
         // Any host may run this, so it goes by the signals that there are, and insists on none.
         let host = Signal::open(root, Some(Restores::Never))?;
-        let (signals, drift_ppb) = (read_signals(&host), drift_ppb(options.drift, slew_ppm));
+        let (signals, drift_ppb) = (read_signals(&host), drift_ppb(Drift::UNDER_SERVERS, slew_ppm));
         let clock = Clock::start(options.clone())?;
         Ok(Self { options, host, signals, clock, writer, drift_ppb, _lock: lock })
     }
 
     fn publish(&mut self) -> Result<()> {
         let as_of = Duration::from(COARSE.now()?);
-        let (before, reading, after) = (system_time(), self.clock.read().interval, system_time());
+        let (before, reading, after) =
+            (system_time(), self.clock.read().source_time(), system_time());
         let signals = read_signals(&self.host);
         let (bound, status) = match reading.ok().filter(|_| signals == self.signals) {
             Some(now) => {
@@ -133,7 +134,7 @@ fn no_bound_from_before_a_restore_is_believed_after_it() {
     set(0, b"VCLK\0\x10\0\0\x01\0");
     set(flags_at, &[0, 1]);
 
-    let masters = crate::bench::LocalMasters::start(5, None).unwrap();
+    let masters = crate::bench::LocalMasters::start(5, false).unwrap();
     let options = masters.clock_options(Span::from_millis(20));
     let mut publisher = Publisher::start(options, &path, 0, root.path()).unwrap();
     let status = || {

@@ -2,20 +2,28 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_clock::Fault;
+use meridian_clock::master::{Stage, Status, ask_status, decode_status};
 use meridian_clock::ntp::Key;
 use meridian_clock::protection::{Inquiry, Protection};
-use meridian_clock::reference::Message;
-use meridian_cluster::{Address, ClusterFile, Role};
+use meridian_cluster::{Address, ClusterFile, Master, Role, Source};
 use meridian_time::Span;
 
 use crate::fault_token::FaultToken;
+use crate::keys::{Keys, joined};
+use crate::os::worker::{Bell, Worker};
 use crate::{
     Clock, ClockOptions, FaultPort, FaultTarget, MasterFiles, MasterOptions, MasterServer,
-    Reference, ReferenceOptions, TimeSource, Upstream, generation, inquiry, reference, send_fault,
+    Reference, TimeSource, Upstream, generation, inquiry, send_fault,
 };
+
+/// How often a master looks at its cluster file, and for a release.
+const WATCH_PERIOD: Span = Span::from_millis(250);
+const RELEASE_WAIT: Duration = Duration::from_secs(10);
 
 /// Starts the clock of the node called `name`, and its fault port if the file allows faults.
 /// `insecure` is the operator's leave to listen beyond loopback without keys.
@@ -25,32 +33,133 @@ pub fn start_node_clock(
     insecure: bool,
 ) -> Result<(Clock, Option<FaultPort>)> {
     let (_, node) = cluster.node(name)?;
-    let clock = Clock::start(node_clock_options(cluster, node.region)?)?;
+    let clock = Clock::start(clock_options(cluster, node.region, Some(name))?)?;
     let port = fault_port(cluster, name, Some(&node.control), node.bind, insecure, clock.clone())?;
     Ok((clock, port))
 }
 
-pub fn start_master(
-    cluster: &ClusterFile,
-    name: &str,
-    insecure: bool,
-) -> Result<(MasterServer, Option<FaultPort>)> {
+/// A master that follows its cluster file. It stops when dropped.
+pub struct RunningMaster {
+    pub server: MasterServer,
+    _watcher: Worker,
+    _fault_port: Option<FaultPort>,
+}
+
+pub fn start_master(cluster: &ClusterFile, name: &str, insecure: bool) -> Result<RunningMaster> {
     let master = cluster.master(name)?;
-    ensure!(!master.external, "{name} is an external NTP server, which Meridian does not run");
     let listen = cluster.listen_address(&master.address, master.bind, insecure)?;
     generation::watch(cluster, name)?;
-    let upstream = match master.source.clone() {
-        Some(source) => Upstream::Real(source),
-        None => Upstream::References(reference_sources(cluster)?),
+    let (keys, options) = (Keys::of(cluster, Some(name))?, master_options(cluster, master)?);
+    let files = MasterFiles {
+        ceiling: cluster.ceiling_path(name),
+        counts: cluster.counts_path(name),
+        epoch: cluster.epoch_path(name),
     };
-    let options = MasterOptions { listen, key: key(cluster)?, upstream };
-    let files =
-        MasterFiles { counts: &cluster.counts_path(name), epoch: &cluster.epoch_path(name) };
-    let server = MasterServer::start_with(options, Some(files))
+    let server = MasterServer::start(listen, keys.for_serving(name)?, &files, options)
         .with_context(|| format!("cannot start {name} on {listen}"))?;
+    // A release is for the process that the operator saw waiting.
+    let _ = std::fs::remove_file(release_note(cluster, name));
+    // The original of a restored or cloned machine may have used the leave to begin time.
+    let leaves =
+        Vec::from_iter(cluster.references.iter().map(|it| creation_note(cluster, &it.name)));
+    generation::before_exit(move || leaves.iter().for_each(|it| _ = std::fs::remove_file(it)));
     let control = master.control.as_ref();
-    let port = fault_port(cluster, name, control, master.bind, insecure, server.clone())?;
-    Ok((server, port))
+    let _fault_port = fault_port(cluster, name, control, master.bind, insecure, server.clone())?;
+    let (theirs, cluster, name) = (server.clone(), cluster.clone(), name.to_owned());
+    let _watcher = Worker::spawn("master-file", move |bell| watch(&theirs, cluster, &name, bell))?;
+    Ok(RunningMaster { server, _watcher, _fault_port })
+}
+
+fn master_options(cluster: &ClusterFile, master: &Master) -> Result<MasterOptions> {
+    let keys = Keys::of(cluster, Some(&master.name))?;
+    let upstream = match master.source.clone() {
+        Some(Source::Ptp(device)) => Upstream::Ptp(device),
+        Some(Source::Ntp(address)) => {
+            let held = master.source_key.as_ref().map(|it| cluster.source_keys(it)).transpose()?;
+            let key = held.and_then(|it| joined(&it[..1]));
+            Upstream::Ntp(TimeSource { name: address.to_string(), address, key })
+        }
+        None if cluster.references.is_empty() => Upstream::Nothing,
+        None => Upstream::References(references(cluster, &keys)?),
+    };
+    // One that shares its machine with an earlier one is asked by nobody, and stands in for that one in its own list.
+    let asked = (0..cluster.regions as u16).flat_map(|region| cluster.masters_to_ask(region));
+    let is_mate = |it: &Master| (it.region, &it.machine) == (master.region, &master.machine);
+    let all: Vec<_> = asked.map(|it| if is_mate(it) { master } else { it }).collect();
+    let peer = |it: &&Master| Ok((it.region, source(&keys, &it.name, &it.address)?));
+    Ok(MasterOptions {
+        masters: all.iter().map(peer).collect::<Result<_>>()?,
+        me: all.iter().position(|it| is_mate(it)).expect("some master of its machine is asked"),
+        liars: cluster.settings.liars as usize,
+        upstream,
+        floor: cluster.time_floor(),
+    })
+}
+
+/// A file that is faulty is reported and ignored: an operator's slip must not stop a running master.
+fn watch(server: &MasterServer, mut followed: ClusterFile, name: &str, bell: &Bell) {
+    let (mut seen, note) = (None, release_note(&followed, name));
+    while !bell.stopping() {
+        bell.wait(None, WATCH_PERIOD);
+        if std::fs::remove_file(&note).is_ok() {
+            tracing::warn!("released: it no longer waits for the masters that are missing");
+            server.release();
+        }
+        for leave in followed.references.iter().map(|it| creation_note(&followed, &it.name)) {
+            match server.status().stage {
+                Stage::Serving => _ = std::fs::remove_file(leave),
+                _ if leave.exists() => server.release(),
+                _ => {}
+            }
+        }
+        let Ok(text) = std::fs::read_to_string(&followed.path) else { continue };
+        if seen.as_ref() == Some(&text) {
+            continue;
+        }
+        let mut follow = || {
+            let next = ClusterFile::parse(&text, &followed.path)?;
+            followed.check_change_of_masters(&next)?;
+            if server.change(master_options(&next, next.master(name)?)?)? {
+                tracing::info!("following the changed cluster file");
+            }
+            followed = next;
+            anyhow::Ok(())
+        };
+        if let Err(error) = follow() {
+            tracing::error!("keeping the previous cluster file: {error:#}");
+        }
+        seen = Some(text);
+    }
+}
+
+fn release_note(cluster: &ClusterFile, name: &str) -> PathBuf {
+    cluster.ceiling_path(name).with_extension("release")
+}
+
+fn creation_note(cluster: &ClusterFile, reference: &str) -> PathBuf {
+    cluster.folder().join(format!("{reference}.state.create"))
+}
+
+/// Releases every master that runs from this copy of the file, now or later, until one of them serves.
+pub fn allow_creation(cluster: &ClusterFile, reference: &str) -> Result<()> {
+    let note = creation_note(cluster, reference);
+    std::fs::write(&note, "").with_context(|| format!("cannot write {}", note.display()))
+}
+
+/// Lets the master `name`, which runs from this copy of the file, restart the time without the missing ones.
+pub fn release_master(cluster: &ClusterFile, name: &str) -> Result<()> {
+    let (note, began) = (release_note(cluster, &cluster.master(name)?.name), Instant::now());
+    std::fs::write(&note, "").with_context(|| format!("cannot write {}", note.display()))?;
+    while note.exists() && began.elapsed() < RELEASE_WAIT {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    let is_left = std::fs::remove_file(note).is_ok();
+    ensure!(
+        !is_left,
+        "{name} does not run from {}, so it was not released",
+        cluster.path.display()
+    );
+    Ok(())
 }
 
 pub fn start_reference(
@@ -58,54 +167,53 @@ pub fn start_reference(
     name: &str,
     insecure: bool,
 ) -> Result<(Reference, Option<FaultPort>)> {
-    let (place, it) = cluster.reference(name)?;
+    let it = cluster.reference(name)?;
     let listen = cluster.listen_address(&it.address, it.bind, insecure)?;
     generation::watch(cluster, name)?;
-    let reference = Reference::start(ReferenceOptions {
-        listen,
-        key: key(cluster)?,
-        state_file: cluster.locate(&it.state_file),
-        addresses: std::array::from_fn(|place| cluster.references[place].address.clone()),
-        place,
-        masters: Some(clock_options(cluster, it.region)?),
-    })?;
+    let reference = Reference::start(listen, Keys::of(cluster, Some(name))?.for_serving(name)?)
+        .with_context(|| format!("cannot start {name} on {listen}"))?;
     let port = fault_port(cluster, name, Some(&it.control), it.bind, insecure, reference.clone())?;
     Ok((reference, port))
 }
 
-/// For each reference in the file: whether it is active, and what it is doing, if it answers.
-pub fn ask_references(cluster: &ClusterFile) -> Result<Vec<Option<(bool, &'static str)>>> {
-    let addresses: Vec<_> = cluster.references.iter().map(|it| it.address.clone()).collect();
-    let key = key(cluster)?;
-    let question = |nonce| Message::Question { nonce }.encode(key.as_ref());
-    let answer = |datagram: &[u8]| match Message::decode(datagram, key.as_ref())? {
-        Message::Answer { nonce, status } => Some((nonce, status)),
-        Message::Question { .. } => None,
-    };
-    let answers = inquiry::ask(&addresses, question, answer)?;
-    Ok(answers.iter().map(|it| it.map(|it| (it.active, reference::role(&it)))).collect())
+/// What each master that answers says of itself, by name.
+pub fn ask_masters(cluster: &ClusterFile) -> Result<BTreeMap<&str, Status>> {
+    let masters = cluster.masters.iter().map(|it| (it.name.as_str(), &it.address));
+    ask_each(cluster, masters, ask_status, decode_status)
 }
 
 /// What protects the machine of each master and reference that answers, by name.
 pub fn ask_protections(cluster: &ClusterFile) -> Result<BTreeMap<&str, Protection>> {
-    let masters =
-        cluster.masters.iter().filter(|it| !it.external).map(|it| (&it.name, &it.address));
-    let references = cluster.references.iter().map(|it| (&it.name, &it.address));
-    let (names, addresses): (Vec<_>, Vec<_>) =
-        masters.chain(references).map(|(name, address)| (name.as_str(), address.clone())).unzip();
-    let key = key(cluster)?;
-    let question = |nonce| Inquiry { nonce, answer: None }.encode(key.as_ref());
-    let answer = |datagram: &[u8]| {
-        Inquiry::decode(datagram, key.as_ref()).and_then(|it| Some((it.nonce, it.answer?)))
+    let masters = cluster.masters.iter().map(|it| (it.name.as_str(), &it.address));
+    let references = cluster.references.iter().map(|it| (it.name.as_str(), &it.address));
+    let question = |nonce, key: Option<&Key>| Inquiry { nonce, answer: None }.encode(key);
+    let answer = |datagram: &[u8], key: Option<&Key>| {
+        Inquiry::decode(datagram, key).and_then(|it| Some((it.nonce, it.answer?)))
     };
-    let answers = inquiry::ask(&addresses, question, answer)?;
+    ask_each(cluster, masters.chain(references), question, answer)
+}
+
+fn ask_each<'a, T>(
+    cluster: &ClusterFile,
+    servers: impl Iterator<Item = (&'a str, &'a Address)>,
+    question: impl Fn(u64, Option<&Key>) -> Vec<u8>,
+    answer: impl Fn(&[u8], Option<&Key>) -> Option<(u64, T)>,
+) -> Result<BTreeMap<&'a str, T>> {
+    let (names, addresses): (Vec<_>, Vec<_>) = servers.map(|it| (it.0, it.1.clone())).unzip();
+    let keys = Keys::of(cluster, None)?;
+    let keys: Vec<_> = names.iter().map(|it| keys.towards(it)).collect::<Result<_, _>>()?;
+    let answers = inquiry::ask(
+        &addresses,
+        |place, nonce| question(nonce, keys[place].as_ref()),
+        |place, datagram| answer(datagram, keys[place].as_ref()),
+    )?;
     Ok(names.into_iter().zip(answers).filter_map(|(name, it)| Some((name, it?))).collect())
 }
 
 /// Gives a fault to the running reference, master or node called `name`.
 pub fn inject(cluster: &ClusterFile, name: &str, fault: Fault) -> Result<()> {
     let control = match (cluster.reference(name), cluster.master(name), cluster.node(name)) {
-        (Ok((_, reference)), ..) => Some(&reference.control),
+        (Ok(reference), ..) => Some(&reference.control),
         (_, Ok(master), _) => master.control.as_ref(),
         (.., Ok((_, node))) => Some(&node.control),
         _ => {
@@ -120,48 +228,27 @@ pub fn inject(cluster: &ClusterFile, name: &str, fault: Fault) -> Result<()> {
     send_fault(control.resolve()?, name, token.as_bytes(), fault)
 }
 
-/// A clock for `region`. It follows that region's masters only: any other is a WAN round trip wide.
-pub fn clock_options(cluster: &ClusterFile, region: u16) -> Result<ClockOptions> {
-    let key = key(cluster)?;
-    let sources = cluster.masters_to_ask(region).map(|master| TimeSource {
-        name: master.name.clone(),
-        address: master.address.clone(),
-        key: key.clone().filter(|_| !master.keyless),
-    });
+/// A clock for `region`, with the keys of the process called `asker`. It follows that region's masters only: any
+/// other is a WAN round trip wide.
+pub fn clock_options(
+    cluster: &ClusterFile,
+    region: u16,
+    asker: Option<&str>,
+) -> Result<ClockOptions> {
+    let keys = Keys::of(cluster, asker)?;
+    let sources = cluster.masters_to_ask(region).map(|it| source(&keys, &it.name, &it.address));
     let poll = Span::from_millis(cluster.settings.clock_poll_ms.into());
-    let options = ClockOptions::new(sources.collect(), cluster.settings.liars as usize, poll);
-    Ok(if cluster.references.is_empty() { options } else { options.under_references() })
+    let options =
+        ClockOptions::new(sources.collect::<Result<_>>()?, cluster.settings.liars as usize, poll);
+    Ok(ClockOptions { has_far_regions: cluster.regions > 1, ..options })
 }
 
-/// A node's clock also pauses after a step, since others answer for the same ledger.
-pub fn node_clock_options(cluster: &ClusterFile, region: u16) -> Result<ClockOptions> {
-    let offset = Span::from_secs(cluster.settings.time_offset_s.into());
-    let has_own_masters = cluster.masters_to_ask(region).all(|master| !master.external);
-    let role = meridian_clock::Role::Node;
-    let has_following_masters = cluster.masters.iter().any(|master| master.source.is_some());
-    Ok(ClockOptions {
-        role,
-        offset,
-        has_own_masters,
-        has_following_masters,
-        ..clock_options(cluster, region)?
-    })
+fn references(cluster: &ClusterFile, keys: &Keys) -> Result<Vec<TimeSource>> {
+    cluster.references.iter().map(|it| source(keys, &it.name, &it.address)).collect()
 }
 
-pub fn reference_sources(cluster: &ClusterFile) -> Result<Vec<TimeSource>> {
-    let key = key(cluster)?;
-    let source = |it: &meridian_cluster::Reference| TimeSource {
-        name: it.name.clone(),
-        address: it.address.clone(),
-        key: key.clone(),
-    };
-    Ok(cluster.references.iter().map(source).collect())
-}
-
-fn key(cluster: &ClusterFile) -> Result<Option<Key>> {
-    let keys = cluster.secrets().map(|secrets| secrets.ntp_keys()).transpose()?;
-    let keys = keys.into_iter().flatten().map(|key| Key::new(key.id, *key.bytes.expose()));
-    Ok(keys.reduce(Key::also_accepting))
+fn source(keys: &Keys, name: &str, address: &Address) -> Result<TimeSource> {
+    Ok(TimeSource { name: name.into(), address: address.clone(), key: keys.towards(name)? })
 }
 
 fn fault_port(
@@ -174,6 +261,6 @@ fn fault_port(
 ) -> Result<Option<FaultPort>> {
     let Some(control) = control.filter(|_| cluster.settings.allow_faults) else { return Ok(None) };
     let listen = cluster.listen_address(control, bind, insecure)?;
-    let port = FaultPort::open(listen, name, FaultToken::of(cluster)?, target);
+    let port = FaultPort::open(listen, name, FaultToken::of(cluster, name)?, target);
     Ok(Some(port.with_context(|| format!("cannot bind the fault port {listen}"))?))
 }

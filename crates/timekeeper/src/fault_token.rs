@@ -1,16 +1,17 @@
 //! Which token a fault port obeys: the `operator.token` that its host has now, unless that has ended.
 //!
 //! Nothing brings new epochs of the cluster file to a host with no node. So a port there asks the nodes' fault ports
-//! before it obeys. That is under `ntp.key`, and names the token only by its hash, since a stale file may list a host
+//! before it obeys. That is under the time key of that pair, and names the token only by its hash, since a stale file may list a host
 //! that is now a thief's.
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use meridian_cluster::{ClusterFile, Role, TokenHash, hash_of};
+use meridian_cluster::{ClusterFile, NtpKey, Role, TokenHash, hash_of, key_id};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{Guard, Seal};
 use crate::inquiry;
+use crate::keys::Keys;
 
 /// Faults are also given while most nodes are down, so silence must pass for consent.
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
@@ -23,8 +24,8 @@ enum Message {
 
 pub struct FaultToken {
     cluster: ClusterFile,
-    /// The first closes, and any opens. A cluster without keys has none.
-    seals: Vec<Seal>,
+    name: String,
+    keys: Keys,
 }
 
 fn has_ended(file: &ClusterFile, token: TokenHash) -> bool {
@@ -35,20 +36,24 @@ fn has_ended(file: &ClusterFile, token: TokenHash) -> bool {
 }
 
 impl FaultToken {
-    pub fn of(cluster: &ClusterFile) -> anyhow::Result<Self> {
+    pub fn of(cluster: &ClusterFile, name: &str) -> anyhow::Result<Self> {
         cluster.secrets().map(|secrets| secrets.token(Role::Operator)).transpose()?;
-        let keys = cluster.secrets().map(|secrets| secrets.ntp_keys()).transpose()?;
-        let seals = keys.iter().flatten().map(|key| Seal::new(key.bytes.expose())).collect();
-        Ok(Self { cluster: cluster.clone(), seals })
+        Ok(Self {
+            cluster: cluster.clone(),
+            name: name.into(),
+            keys: Keys::of(cluster, Some(name))?,
+        })
     }
 
     fn file(&self) -> ClusterFile {
         ClusterFile::load(&self.cluster.path).unwrap_or_else(|_| self.cluster.clone())
     }
+}
 
-    fn open(&self, datagram: &[u8]) -> Option<Message> {
-        self.seals.iter().find_map(|seal| seal.open(datagram))
-    }
+/// The message, and the seal that it was under.
+fn open(keys: &[NtpKey], datagram: &[u8]) -> Option<(Message, Seal)> {
+    let mut seals = keys.iter().map(|key| Seal::new(key.bytes.expose()));
+    seals.find_map(|seal| Some((seal.open(datagram)?, seal)))
 }
 
 impl Guard for FaultToken {
@@ -60,13 +65,22 @@ impl Guard for FaultToken {
 
     fn has_ended_elsewhere(&self, token: &[u8]) -> bool {
         let file = self.file();
-        let has_a_node = file
-            .active_nodes()
-            .any(|it| file.remembered_in(&file.locate(&it.1.data_dir)).is_some());
-        let Some(seal) = self.seals.first().filter(|_| !has_a_node) else { return false };
-        let nodes = Vec::from_iter(file.active_nodes().map(|it| it.1.control.clone()));
-        let question = |nonce| seal.close(&Message::Question { nonce, token: hash_of(token) });
-        let answer = |datagram: &[u8]| match self.open(datagram)? {
+        let has_a_node = file.node(&self.name).is_ok()
+            || file
+                .active_nodes()
+                .any(|it| file.remembered_in(&file.locate(&it.1.data_dir)).is_some());
+        if has_a_node || file.secrets.is_none() {
+            return false;
+        }
+        let Ok(secrets) = self.keys.for_serving(&self.name) else { return false };
+        let (nodes, keys): (Vec<_>, Vec<_>) = (file.active_nodes())
+            .map(|(_, it)| (it.control.clone(), secrets.held_under(key_id(&it.name, &self.name))))
+            .unzip();
+        let question = |place: usize, nonce| {
+            Seal::new(keys[place][0].bytes.expose())
+                .close(&Message::Question { nonce, token: hash_of(token) })
+        };
+        let answer = |place: usize, datagram: &[u8]| match open(&keys[place], datagram)?.0 {
             Message::Answer { nonce, has_ended } => Some((nonce, has_ended)),
             Message::Question { .. } => None,
         };
@@ -78,8 +92,12 @@ impl Guard for FaultToken {
     }
 
     fn answer(&self, datagram: &[u8]) -> Option<Vec<u8>> {
-        let Message::Question { nonce, token } = self.open(datagram)? else { return None };
-        let answer = Message::Answer { nonce, has_ended: has_ended(&self.file(), token) };
-        Some(self.seals.first()?.close(&answer))
+        let servers = self.cluster.time_servers();
+        let keys =
+            Vec::from_iter(servers.flat_map(|it| self.keys.held_for(it).unwrap_or_default()));
+        let (Message::Question { nonce, token }, seal) = open(&keys, datagram)? else {
+            return None;
+        };
+        Some(seal.close(&Message::Answer { nonce, has_ended: has_ended(&self.file(), token) }))
     }
 }

@@ -11,12 +11,12 @@ use crate::os;
 const ASK_FOR: Duration = Duration::from_millis(300);
 const RESEND_AFTER: Duration = Duration::from_millis(10);
 
-/// What each process at `addresses` says, if it answers soon. `question` makes a datagram from a nonce, and
-/// `answer` gives the nonce that a datagram echoes.
+/// What each process at `addresses` says, if it answers soon. For the one at a place in that list,
+/// `question` makes a datagram from a nonce, and `answer` gives the nonce that a datagram echoes.
 pub fn ask<T>(
     addresses: &[Address],
-    question: impl Fn(u64) -> Vec<u8>,
-    answer: impl Fn(&[u8]) -> Option<(u64, T)>,
+    question: impl Fn(usize, u64) -> Vec<u8>,
+    answer: impl Fn(usize, &[u8]) -> Option<(u64, T)>,
 ) -> io::Result<Vec<Option<T>>> {
     ask_until(addresses, question, answer, ASK_FOR, |it| it.iter().all(Option::is_some))
 }
@@ -24,8 +24,8 @@ pub fn ask<T>(
 /// The same, until the answers so far are enough.
 pub fn ask_until<T>(
     addresses: &[Address],
-    question: impl Fn(u64) -> Vec<u8>,
-    answer: impl Fn(&[u8]) -> Option<(u64, T)>,
+    question: impl Fn(usize, u64) -> Vec<u8>,
+    answer: impl Fn(usize, &[u8]) -> Option<(u64, T)>,
     patience: Duration,
     is_enough: impl Fn(&[Option<T>]) -> bool,
 ) -> io::Result<Vec<Option<T>>> {
@@ -36,12 +36,13 @@ pub fn ask_until<T>(
     let began = Instant::now();
     while !is_enough(&answers) && began.elapsed() < patience {
         for place in (0..answers.len()).filter(|&place| answers[place].is_none()) {
-            addresses[place].inspect(|&to| socket.send(&question(nonces[place]), to));
+            addresses[place].inspect(|&to| socket.send(&question(place, nonces[place]), to));
         }
         std::thread::sleep(RESEND_AFTER);
         while let Some(arrival) = socket.receive() {
-            if let Some((echo, said)) = answer(arrival.bytes())
-                && let Some(place) = nonces.iter().position(|&nonce| nonce == echo)
+            if let Some(place) = addresses.iter().position(|&it| it == Some(arrival.from))
+                && let Some((echo, said)) = answer(place, arrival.bytes())
+                && echo == nonces[place]
             {
                 answers[place] = Some(said);
             }

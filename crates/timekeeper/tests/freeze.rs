@@ -16,7 +16,7 @@ const WATCHERS: usize = 12;
 
 #[test]
 fn no_thread_can_tell_that_it_was_frozen() {
-    let local = LocalMasters::start(1, None).unwrap();
+    let local = LocalMasters::start(1, false).unwrap();
     let clock = Clock::start(local.clock_options(Span::from_millis(20))).unwrap();
     clock.wait_until_serving(Duration::from_secs(30)).unwrap();
     // With no master to contradict it, any doubt could only come from the freeze itself.

@@ -298,7 +298,7 @@ async fn status(from: FromArgs, max_age: Option<Duration>) -> Result<()> {
     });
     from.output.print(&found, |_| table(["series", "segments", "bytes", "until"], rows))?;
     unbroken?;
-    // Under a `time_offset_s` the ledger's time is ahead of any host's.
+    // Under a booked offset the ledger's time may be ahead of any host's.
     let age = host_time() - at.min(catalog.written.unwrap_or(at));
     ensure!(max_age.is_none_or(|most| age <= most.into()), "the backup is {age} behind");
     Ok(repository.check_twins(&catalog).await?)

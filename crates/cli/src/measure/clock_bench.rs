@@ -67,9 +67,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if u32::from(args.region) >= file.regions {
             return Err(Usage(format!("the cluster has no region {}", args.region)).into());
         }
-        let mut masters = cluster::clock_options(&file, args.region)?;
+        let mut masters = cluster::clock_options(&file, args.region, None)?;
         masters.poll = poll.unwrap_or(masters.poll);
-        bench::run_against(&load, &masters, cluster::reference_sources(&file)?)?
+        bench::run_against(&load, &masters, file.is_local() && !file.references.is_empty())?
     } else {
         let masters = usize::from(args.masters);
         if let Some((place, _)) = args.fault.iter().find(|(place, _)| *place >= masters) {

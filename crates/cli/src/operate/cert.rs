@@ -35,6 +35,11 @@ enum Command {
     },
     /// Take every authority out of ca.pem but the one that signs.
     DropOldAuthorities,
+    /// Write each process's time keys, NAME.ntp, from ntp.key. Do so after adding a master, or editing ntp.key.
+    TimeKeys {
+        /// Any name will do, such as that of a host that runs `clockbound`. [default: every process of the cluster]
+        names: Vec<String>,
+    },
     /// Have every node refuse the certificates of these retired nodes.
     Revoke {
         #[arg(required = true)]
@@ -64,6 +69,16 @@ pub fn run(Args { command, common }: Args) -> Result<()> {
                 );
             }
             done(&common, &signer, "Copy ca.pem to every node and client.")
+        }
+        Command::TimeKeys { mut names } => {
+            let (cluster, secrets) = common.load()?;
+            if names.is_empty() {
+                names.extend(cluster.time_askers().map(str::to_owned));
+            }
+            names.iter().try_for_each(|name| secrets.issue_time_keys(&cluster, name))?;
+            common.output().print(&json!({ "written": names }), |_| {
+                "Copy each NAME.ntp to the host of that process.".into()
+            })
         }
         Command::Revoke { nodes } => {
             let canvass = Canvass::of(&common.load()?.0)?;

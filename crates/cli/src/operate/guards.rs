@@ -65,7 +65,7 @@ impl Want {
                 "none of the nodes that would be left answers, and new clients call no drained one"
                     .to_owned()
             }
-            // A successor that has started cannot vouch that those added with it have not, so the clocks would wait for one.
+            // A timestamp needs the clocks of two machines.
             [(_, lone)] if before > 1 && lone.joined > 0 => {
                 silent.retain(|it| it.1.joined == lone.joined);
                 format!(

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use meridian_cluster::{
     Address, ClusterFile, FILE_NAME, Master, Node, PtpDevice, Reference, Restores, Source,
 };
-use meridian_timekeeper::allow_creation;
+use meridian_timekeeper::cluster::allow_creation;
 use serde_json::json;
 
 use super::shape::{ShapeArgs, as_in_file};
@@ -23,18 +23,16 @@ const NODES_OFFSET: u16 = 100;
 const HOSTS_FORMAT: &str = "\
 The list of hosts has a line for each process, `KIND HOST [KEY=VALUE]...`. `#` starts a comment.
 
-  reference time0.example  region=0
-  master    time0.example  region=0
-  master    time1.example  follows=ntp.example      it follows a real NTP server or PTP clock
-  ntp       gps1.example   region=0 port=123        a real NTP server, in place of a master
+  master    time0.example  follows=ntp.example      it follows an NTP server or a PTP clock
   node      db0.example    region=0 lanes=4 weight=4
+  reference time0.example                           a simulated source, for tests
 
 Keys: region (from 0), name, machine (default: the host), port (the process's first), and for a
-node lanes, weight (default: its lanes) and data. An ntp server that does not hold the cluster's
-ntp.key needs keyless=true. Names default to master0, master1, ... and
-node0, node1, ... in the order of the list. A master that follows a device, such as /dev/ptp0,
-needs error_us or error_file, and may have ahead_s. Other masters need three references: those that the
-list leaves out are put on masters' hosts, on other machines and in other regions where possible.";
+node lanes, weight (default: its lanes) and data. Names default to master0, master1, ... and
+node0, node1, ... in the order of the list. A master that follows an NTP server may have key, a
+file in chrony's format. One that follows a device, such as /dev/ptp0, needs error_us or
+error_file, and may have ahead_s. Masters that follow nothing follow the references, if there are
+any. Otherwise they keep time among themselves, which only a cluster of one region can.";
 
 #[derive(clap::Args)]
 #[command(after_help = HOSTS_FORMAT)]
@@ -135,15 +133,19 @@ impl Processes {
                 let reference = self.reference(host, keys, args)?;
                 self.references.push(Reference { machine, ..reference });
             }
-            "master" | "ntp" => {
-                let master = self.master(host, kind == "ntp", keys, args)?;
+            "ntp" => bail!(
+                "nodes ask only Meridian's masters. List a master that follows this server, as in \
+                 `master HOST follows={host}`"
+            ),
+            "master" => {
+                let master = self.master(host, keys, args)?;
                 self.masters.push(Master { machine, ..master });
             }
             "node" => {
                 let node = self.node(host, keys, args)?;
                 self.nodes.push(Node { machine, ..node });
             }
-            _ => bail!("`{kind}` is not one of reference, master, ntp and node"),
+            _ => bail!("`{kind}` is not one of reference, master and node"),
         }
         keys.0.keys().next().map_or(Ok(()), |key| bail!("a {kind} has no key `{key}`"))
     }
@@ -158,35 +160,13 @@ impl Processes {
         Ok(Reference::on(&name, region, host, port))
     }
 
-    /// Makes up the three, where the loss of one machine or region takes the fewest of them.
-    fn add_references(&mut self, args: &Args) -> Result<()> {
-        while self.references.len() < Reference::COUNT {
-            let crowding = |master: &&Master| {
-                let on_machine = self.references.iter().filter(|it| it.machine == master.machine);
-                let in_region = self.references.iter().filter(|it| it.region == master.region);
-                (on_machine.count(), in_region.count())
-            };
-            let masters = self.masters.iter().filter(|it| !it.external && it.source.is_none());
-            let Some(master) = masters.min_by_key(crowding) else { break };
-            let reference =
-                self.reference(&master.address.host, &mut Keys(BTreeMap::new()), args)?;
-            let (machine, region) = (master.machine.clone(), master.region);
-            self.references.push(Reference { machine, region, ..reference });
-        }
-        Ok(())
-    }
-
-    fn master(&self, host: &str, external: bool, keys: &mut Keys, args: &Args) -> Result<Master> {
+    fn master(&self, host: &str, keys: &mut Keys, args: &Args) -> Result<Master> {
         let name = keys.take("name", format!("master{}", self.masters.len()))?;
         let region = keys.take("region", 0)?;
-        if external {
-            let master = Master::on(&name, region, host, keys.port(123, 1, 0)?);
-            let keyless = keys.take("keyless", false)?;
-            return Ok(Master { external, keyless, control: None, bind: None, ..master });
-        }
         let earlier = self.masters.iter().filter(|it| it.address.host == host).count();
         let port = keys.port(args.base_port + MASTERS_OFFSET, Master::PORTS, earlier)?;
-        Ok(Master { source: keys.source()?, ..Master::on(&name, region, host, port) })
+        let (source, source_key) = (keys.source()?, keys.take_any("key")?);
+        Ok(Master { source, source_key, ..Master::on(&name, region, host, port) })
     }
 
     fn node(&self, host: &str, keys: &mut Keys, args: &Args) -> Result<Node> {
@@ -216,7 +196,6 @@ pub fn run(args: Args) -> Result<()> {
         let faulty = |error| Usage(format!("line {number} of the list of hosts: {error:#}"));
         processes.add(line, &args).map_err(faulty)?;
     }
-    processes.add_references(&args)?;
     let Processes { references, masters, nodes } = processes;
     let last_region = nodes.iter().map(|node| node.region).max().unwrap_or(0);
     let masters_in = |region| masters.iter().filter(|master| master.region == region).count();
@@ -230,13 +209,21 @@ pub fn run(args: Args) -> Result<()> {
     cluster.create()?;
     let format = if cluster.restored.is_some() { "restore --name" } else { "node --create" };
     if let Some(first) = cluster.references.first() {
-        allow_creation(&cluster.locate(&first.state_file))?;
+        allow_creation(&cluster, &first.name)?;
     }
-    if cluster.references.iter().any(|it| it.region != cluster.references[0].region) {
+    if !cluster.has_time_sources() {
         eprintln!(
-            "The references are in different regions. From a round trip of 8 ms none can take over from \
-             another, and from 10 ms the cluster has no time. If your regions are that far apart, start \
-             anew with `follows=SERVER` for each master: see docs/clock.md."
+            "No master follows a source, so the time starts at their system clocks and then drifts from UTC. \
+             For real time, give each `follows=SERVER`: see docs/clock.md."
+        );
+    } else if cluster
+        .references
+        .iter()
+        .any(|it| it.address.host != cluster.references[0].address.host)
+    {
+        eprintln!(
+            "Each reference tells its host's system clock, so those must agree, and be within a few milliseconds \
+             of every master. Otherwise start anew with `follows=SERVER` for each master: see docs/clock.md."
         );
     }
     if args.restores.is_none() {

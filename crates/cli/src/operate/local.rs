@@ -117,7 +117,10 @@ impl UpArgs {
     /// Repeating the flags that made a cluster is fine. Ignoring other ones would mislead.
     fn check_against(&self, cluster: &ClusterFile) -> Result<()> {
         let founders = cluster.nodes.iter().filter(|node| node.joined == 0).count() as u16;
-        let base_port = cluster.references.first().map_or(0, |it| it.address.port);
+        let base_port = cluster
+            .references
+            .first()
+            .map_or(cluster.masters[0].address.port, |it| it.address.port);
         let layout = &self.layout;
         let own = [
             ("--nodes", differs(layout.nodes, founders)),

@@ -6,6 +6,7 @@ pub mod drill;
 mod guards;
 pub mod init;
 pub mod local;
+pub mod masters;
 pub mod migrate;
 pub mod placement;
 mod protection;

@@ -3,8 +3,6 @@
 //! A restarted replica is silent until its peers have told it what it may have forgotten. If one of
 //! them is gone for good, only a person can decide to do without its word. The replicas judge for
 //! themselves whether that word is enough, so this command reports what they did, not what it asked.
-//!
-//! A node's clock waits likewise for those that may know of a later time, and it takes the same word.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -70,28 +68,20 @@ pub fn run(args: Args) -> Result<()> {
     let mut stuck = BTreeSet::from_iter(survey.groups_short_of(Goal::Led));
     let named = crate::numbers::all(&args.groups);
     stuck.retain(|group| named.is_empty() || named.contains(group));
-    let mut held = held_in(&survey, &stuck);
-    let clocks = clocks_to_tell(&survey, &args, &held);
-    let is_for_clocks = !clocks.is_empty() && !survey.awaited_by_clocks().is_empty();
-    if held.is_empty() && !(is_for_clocks && args.groups.is_empty()) {
+    let held = held_in(&survey, &stuck);
+    if held.is_empty() {
         bail!(
             "no such group is both leaderless and waiting for that; see `meridian status --groups`"
         );
     }
     check_the_files(&survey, &held)?;
-    warn(&survey, &held, &clocks);
+    warn(&survey, &held);
     if !args.accept_data_loss {
         bail!("nothing was released; to go ahead, add --accept-data-loss");
     }
 
-    let is_only_for_clocks = held.is_empty();
-    clocks.iter().for_each(|&node| _ = held.entry(node).or_default());
     let (released, unsure) = release(&surveyor, &survey, held)?;
-    if is_only_for_clocks {
-        return await_clocks(&surveyor, &args.output);
-    }
-    // A release reaches the clocks too, and so may free groups that waited only for those.
-    let survey = await_leaders(&surveyor, if released.is_empty() { &released } else { &stuck });
+    let survey = await_leaders(&surveyor, &released);
     // The command answers for every group that was stuck, also one that had no replica to tell.
     let leaderless: BTreeSet<_> = stuck.into_iter().filter(|&it| !is_led(&survey, it)).collect();
     let next = "If a node is gone for good, `meridian replace` it.";
@@ -119,16 +109,13 @@ fn release(
     mut waiting: Held,
 ) -> Result<(BTreeSet<GroupId>, BTreeSet<NodeId>)> {
     let options = Options { deadline: RULING_WAIT, ..Options::default() };
-    let (client, epoch) =
-        (Client::new(survey.cluster, options)?.with_revoked(), survey.cluster.epoch);
+    let client = Client::new(survey.cluster, options)?.with_revoked();
     let (mut released, mut unsure) = (BTreeSet::new(), BTreeSet::new());
     let last_try = Instant::now() + SEARCH_WAIT;
     while !waiting.is_empty() {
         // All at once, since the first to act ends the others' views as soon as it leads.
         let tell = |(node, replicas): (NodeId, Vec<Replica>)| {
-            let era = survey.nodes[usize::from(node)].as_ref().map_or(0, |it| it.era);
-            let request =
-                ReleaseRequest { replicas: replicas.clone(), epoch, era, ..Default::default() };
+            let request = ReleaseRequest { replicas: replicas.clone(), ..Default::default() };
             let reply = client.release(node, request);
             async move { (node, replicas, reply.await) }
         };
@@ -217,33 +204,6 @@ fn verdict(
              leader or a restart a few seconds ago, just try again. Otherwise {}",
             way_out(survey, leaderless)
         ),
-    }
-}
-
-fn clocks_to_tell(survey: &Survey, args: &Args, held: &Held) -> Vec<NodeId> {
-    let doubted = survey.doubted_clocks().into_iter().map(|it| it as NodeId);
-    doubted.filter(|node| args.groups.is_empty() || held.contains_key(node)).collect()
-}
-
-pub(super) fn await_clocks(surveyor: &Surveyor, output: &Output) -> Result<()> {
-    let deadline = Instant::now() + ELECTION_WAIT;
-    let mut survey = surveyor.survey();
-    while !survey.awaited_by_clocks().is_empty() && Instant::now() < deadline {
-        std::thread::sleep(Duration::from_millis(100));
-        survey = surveyor.survey();
-    }
-    let leaderless = survey.groups_short_of(Goal::Led);
-    if !survey.awaited_by_clocks().is_empty() {
-        bail!("the clocks still wait.\n{}", survey.waits().unwrap_or_default());
-    }
-    let survey = await_leaders(surveyor, &leaderless.into_iter().collect());
-    let leaderless = survey.groups_short_of(Goal::Led);
-    output.print(&json!({ "released": [], "leaderless": leaderless }), |_| {
-        "The clocks wait no longer.".into()
-    })?;
-    match leaderless.len() {
-        0 => Ok(()),
-        count => bail!("{count} groups still have no leader; see `meridian status --groups`"),
     }
 }
 
@@ -341,7 +301,7 @@ pub(super) fn names(survey: &Survey, nodes: impl IntoIterator<Item = NodeId>) ->
 }
 
 /// Says what can be lost.
-fn warn(survey: &Survey, held: &Held, clocks: &[NodeId]) {
+fn warn(survey: &Survey, held: &Held) {
     let groups = BTreeSet::from_iter(held.values().flatten().map(|it| it.group));
     groups.iter().take(GROUPS_SHOWN).for_each(|&group| eprintln!("{}", survey.describe(group)));
     let replicas = groups.iter().flat_map(|&it| survey.replicas(it));
@@ -356,13 +316,6 @@ fn warn(survey: &Survey, held: &Held, clocks: &[NodeId]) {
              good, and one that spans shards may be left half applied: `meridian audit --transfers` names those.\n\
              If {awaited} or a time master is down and can be started with its data, do that instead: it is always safe.\n",
             groups.len()
-        );
-    }
-    if !clocks.is_empty() {
-        eprintln!(
-            "The clocks of {} will trust their disks. If one is an older copy or was emptied, and the \
-             time sources have stepped back since, `now` can go back.\n",
-            names(survey, clocks.iter().copied())
         );
     }
 }

@@ -11,11 +11,8 @@ use meridian_fleet::{Canvass, Fleet, Goal, Lifetime, Quorum, Survey, Surveyor};
 use serde_json::json;
 
 use super::guards::{check_room, check_successors, wait_for_successors};
+use super::masters;
 use crate::common::{ClusterArg, Output, Usage};
-
-/// The others ask a drained node at least once a second whether it has the new file. If it is switched off before it
-/// has said so, their clocks may wait for it at the next restart.
-const ASKING_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Follow {
@@ -160,10 +157,6 @@ impl Follow {
         let added: Vec<_> = change.add.iter().map(|node| node.name.as_str()).collect();
         eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
         cluster.outgrown().inspect(|warning| eprintln!("{warning}"));
-        let asked_by = Instant::now() + ASKING_WAIT;
-        if change.retire.iter().any(|it| missed.contains(it)) && missed.len() > 1 {
-            advise_write_off(&before, &cluster, &missed);
-        }
         let mut fleet = Fleet::of(&std::env::current_exe()?, cluster.clone(), Lifetime::Detached);
         let local = cluster.is_local() && fleet.missing() != fleet.names();
         if local {
@@ -187,9 +180,6 @@ impl Follow {
             Surveyor::new(&cluster)?
                 .wait_for(Goal::Settled, patience, progress())
                 .context("the move goes on; follow it with `meridian status --wait settled`")?;
-            if !change.retire.is_empty() && change.retire.len() + missed.len() > 1 {
-                std::thread::sleep(asked_by.saturating_duration_since(Instant::now()));
-            }
             if local {
                 change.retire.iter().try_for_each(|name| fleet.dismiss(name))?;
             }
@@ -200,45 +190,19 @@ impl Follow {
             let (done, rest): (Vec<_>, Vec<_>) = change.retire.iter().cloned().partition(is_done);
             super::cert::revoke_drained(&cluster, &done, rest);
         }
+        let left = masters::left_behind(&cluster, &change.retire);
         let result = json!({
             "epoch": cluster.epoch, "added": added, "retired": change.retire, "settled": !self.no_wait,
+            "masters_left_behind": Vec::from_iter(left.iter().map(|it| &it.name)),
         });
         self.output.print(&result, |_| match (self.no_wait, change.retire.join(", ")) {
             (true, _) => "Follow the move with `meridian status --wait settled`.".to_owned(),
             (false, retired) if retired.is_empty() => "Every group is in place.".to_owned(),
             (false, retired) => format!("Every group is in place. None needs {retired} any more."),
-        })
+        })?;
+        masters::warn_of(&left).inspect(|warning| eprintln!("{warning}"));
+        Ok(())
     }
-}
-
-/// A write-off must name every silent node, even one that was retired long ago. But a node that was added, and is in
-/// no group yet, has rather to be started.
-fn advise_write_off(before: &Survey, next: &ClusterFile, missed: &[String]) {
-    let replicas = || before.nodes.iter().flatten().flat_map(|it| &it.groups);
-    let (mut unstarted, mut lost) = (vec![], vec![]);
-    for (id, node) in (0..).zip(&next.nodes) {
-        let has_answered = before.nodes.get(id as usize).is_some_and(Result::is_ok);
-        if has_answered && !missed.contains(&node.name) {
-            continue;
-        }
-        let has_run = node.joined == 0
-            || replicas().any(|it| it.voters.contains(&id) || it.written_off.contains(&id));
-        match has_run || node.retired.is_some() {
-            true => lost.push(node.name.as_str()),
-            false => unstarted.push(node.name.as_str()),
-        }
-    }
-    let first = match unstarted.join(", ") {
-        names if names.is_empty() => names,
-        names => format!("start {names}, and then "),
-    };
-    eprintln!(
-        "{} did not answer and may still be telling the time, so the next restart of the cluster may \
-         wait for them. Start any that you can. If all are switched off for good, {first}run \
-         `meridian release --write-off {} --accept-data-loss`.",
-        lost.join(", "),
-        lost.join(",")
-    );
 }
 
 /// Writes a line when more groups are in place, and says what it is waiting for when none are.

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use meridian_api::pb::group_status::Role;
 use meridian_fleet::{Goal, Survey, Surveyor, running};
-use meridian_timekeeper::cluster::{ask_protections, ask_references};
+use meridian_time::Span;
+use meridian_timekeeper::cluster::{ask_masters, ask_protections};
 use serde::Serialize;
 
 use super::disks::DiskReport;
-use super::protection;
+use super::{masters, protection};
 use crate::common::{ClusterArg, Output, Usage, table};
 
 /// A group that is only changing its leader has not stopped.
@@ -57,6 +58,12 @@ struct Report {
     nodes: Vec<NodeReport>,
     masters: Vec<MasterReport>,
     references: Vec<ReferenceReport>,
+    /// How far timestamps are ahead of the time sources, on the node where that is farthest either way.
+    booked_offset_ns: i64,
+    /// The regions in which too few masters serve.
+    masters_lacking: Option<String>,
+    /// The masters on machines whose nodes are all retired.
+    masters_left_behind: Option<String>,
     /// Or with one that cannot commit.
     groups_without_leader: usize,
     /// The shards that take no transfers, for whatever reason, and one of their groups in words.
@@ -128,6 +135,11 @@ struct MasterReport {
     /// Known if it is on this host.
     pid: Option<u32>,
     address: String,
+    serving: bool,
+    /// What it says of itself, such as what it waits for.
+    state: String,
+    /// How far its time is ahead of its source's, if it answers.
+    booked_offset_ns: Option<i64>,
     doubted_by: usize,
     /// What a node of its region makes of it: a doubting one, if there is any.
     verdict: Option<String>,
@@ -139,7 +151,7 @@ struct ReferenceReport {
     name: String,
     /// Known if it is on this host.
     pid: Option<u32>,
-    /// Whether it says that it keeps the time line. One that does not answer is not active.
+    /// Whether it answers. The masters follow all that do.
     active: bool,
     state: &'static str,
     restore_protection: Option<String>,
@@ -177,6 +189,7 @@ pub fn run(args: Args) -> Result<()> {
     let stopped = report.shards_stopped;
     ensure!(args.wait.is_some() || stopped == 0, "{stopped} shards cannot commit");
     ensure!(args.wait.is_some() || report.shut_out.is_none(), "a node is shut out by its peers");
+    ensure!(args.wait.is_some() || report.masters_lacking.is_none(), "too few time masters serve");
     let full = report.shards_disk_full;
     ensure!(args.wait.is_some() || full == 0, "{full} shards lack disk space for new transfers");
     ensure!(
@@ -236,12 +249,19 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
             },
         }
     });
-    let protections = ask_protections(cluster)?;
+    let (protections, answers) = std::thread::scope(|scope| {
+        let answers = scope.spawn(|| ask_masters(cluster));
+        anyhow::Ok((ask_protections(cluster)?, answers.join().expect("it does not panic")?))
+    })?;
     let protection_of = |name: &str| protections.get(name).map(|it| it.name().to_owned());
     let masters = cluster.masters.iter().map(|master| {
         let opinions = survey.nodes.iter().flatten().flat_map(|node| &node.masters);
         let opinions = opinions.filter(|opinion| opinion.name == master.name);
+        let answer = answers.get(master.name.as_str());
         MasterReport {
+            serving: masters::serves(answer),
+            state: masters::state(cluster, answer),
+            booked_offset_ns: answer.map(|it| it.offset.as_nanos()),
             name: master.name.clone(),
             region: master.region,
             pid: pid(&master.name),
@@ -251,21 +271,28 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
             verdict: opinions.max_by_key(|it| it.doubted).map(|it| it.verdict.clone()),
         }
     });
-    let references = cluster.references.iter().zip(ask_references(cluster)?);
-    let references: Vec<_> = references
-        .map(|(reference, answer)| {
-            let (active, state) = answer.unwrap_or((false, "does not answer"));
-            ReferenceReport {
-                name: reference.name.clone(),
-                pid: pid(&reference.name),
-                restore_protection: protection_of(&reference.name),
-                active,
-                state,
-            }
-        })
-        .collect();
-    let timeless = !references.is_empty() && !references.iter().any(|it| it.active);
-    let timeless = timeless.then(|| "No reference is active, so every clock is widening.".into());
+    let references = cluster.references.iter().map(|reference| {
+        let restore_protection = protection_of(&reference.name);
+        let active = restore_protection.is_some();
+        let state = if active { "active" } else { "does not answer" };
+        ReferenceReport {
+            name: reference.name.clone(),
+            pid: pid(&reference.name),
+            restore_protection,
+            active,
+            state,
+        }
+    });
+    let offsets = survey.nodes.iter().flatten().map(|it| it.clock_offset_nanos);
+    let retired = cluster.nodes.iter().filter(|it| it.retired.is_some()).map(|it| it.name.clone());
+    // This host may not reach masters that the nodes do.
+    let is_unheard = |name: &str| {
+        let opinions = survey.nodes.iter().flatten().flat_map(|node| &node.masters);
+        opinions.filter(|it| it.name == name).all(|it| it.interval.is_none())
+    };
+    let masters_lacking = masters::lack_of_quorum(cluster, |name| {
+        answers.get(name).map_or_else(|| !is_unheard(name), |it| masters::serves(Some(it)))
+    });
     let shut_out = survey.shut_out();
     let stopped = survey.stopped_groups();
     let replicas = survey.nodes.iter().flatten().flat_map(|node| &node.groups);
@@ -274,7 +301,13 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         epoch: cluster.epoch,
         nodes: nodes.filter(|node| !node.retired || node.pid.is_some()).collect(),
         masters: masters.collect(),
-        references,
+        references: references.collect(),
+        booked_offset_ns: offsets.max_by_key(|it| it.unsigned_abs()).unwrap_or(0),
+        masters_lacking,
+        masters_left_behind: masters::warn_of(&masters::left_behind(
+            cluster,
+            &Vec::from_iter(retired),
+        )),
         groups_without_leader: survey.groups_short_of(Goal::Led).len(),
         shards_stopped: stopped.iter().map(|&group| cluster.sharding().shards_in(group)).sum(),
         stopped_example: stopped.first().map(|&group| survey.describe(group)),
@@ -285,10 +318,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         shut_out,
         parted_leaders: survey.parted_leaders()?,
         outgrown: cluster.outgrown(),
-        trouble: [survey.shortfall(Goal::Settled), timeless]
-            .into_iter()
-            .flatten()
-            .reduce(|first, cause| first + "\n" + &cause),
+        trouble: survey.shortfall(Goal::Settled),
         groups: (0..cluster.groups).filter(|_| groups).map(|it| survey.describe(it)).collect(),
     })
 }
@@ -317,7 +347,14 @@ fn render(report: &Report) -> String {
     });
     let masters = report.masters.iter().map(|it| {
         let verdict = or_dash(it.verdict.as_ref());
-        [it.name.clone(), it.region.to_string(), or_dash(it.pid), it.address.clone(), verdict]
+        [
+            it.name.clone(),
+            it.region.to_string(),
+            or_dash(it.pid),
+            it.address.clone(),
+            it.state.clone(),
+            verdict,
+        ]
     });
     let header = [
         "NODE",
@@ -332,7 +369,7 @@ fn render(report: &Report) -> String {
         "STATE",
     ];
     let mut text = table(header, nodes) + "\n";
-    text += &(table(["MASTER", "REGION", "PID", "ADDRESS", "VERDICT"], masters) + "\n");
+    text += &(table(["MASTER", "REGION", "PID", "ADDRESS", "STATE", "VERDICT"], masters) + "\n");
     if !report.references.is_empty() {
         let row = |it: &ReferenceReport| [it.name.clone(), or_dash(it.pid), it.state.to_owned()];
         text += &(table(["REFERENCE", "PID", "STATE"], report.references.iter().map(row)) + "\n");
@@ -366,7 +403,16 @@ fn render(report: &Report) -> String {
             report.shards_disk_full
         );
     }
-    let notes = [&report.healing, &report.waits, &report.parted_leaders, &report.outgrown];
+    let offset = masters::describe_offset(Span::from_nanos(report.booked_offset_ns));
+    let notes = [
+        &report.masters_lacking,
+        &report.masters_left_behind,
+        &offset,
+        &report.healing,
+        &report.waits,
+        &report.parted_leaders,
+        &report.outgrown,
+    ];
     text.extend(notes.into_iter().flatten().map(|it| format!("{it}\n")));
     if let Some(group) = &report.stopped_example {
         text +=

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use futures_util::future::join_all;
 use meridian_api::pb::group_status::Role;
-use meridian_api::pb::{GroupStatus, ReleaseRequest, WriteOffRequest, write_off_request};
+use meridian_api::pb::{GroupStatus, WriteOffRequest, write_off_request};
 use meridian_client::Error;
 use meridian_cluster::write_off::{
     Answers, Command, Loss, Plan, Refusal, Replica, Request, Setback, Step,
@@ -17,7 +17,7 @@ use meridian_fleet::{Canvass, Goal, Quorum, Survey, Surveyor, block_on};
 use meridian_model::{Freeze, GENERATION_MAX, GroupId, NodeId, WriteOffOrder};
 use meridian_time::Span;
 
-use super::release::{Args, GROUPS_SHOWN, await_clocks, await_leaders, is_led, names, report};
+use super::release::{Args, GROUPS_SHOWN, await_leaders, is_led, names, report};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const RESUME: &str = "Replicas may stay frozen until you run this command again";
@@ -38,27 +38,20 @@ pub fn run(args: &Args, lost: &[String]) -> Result<()> {
         plan.map_err(|it| anyhow!("the groups were not released: {}", refusal(&survey, it)))?;
     let mut stuck = BTreeSet::from_iter(survey.groups_short_of(Goal::Led));
     stuck.retain(|group| request.groups.is_empty() || request.groups.contains(group));
-    let is_for_clocks = request.groups.is_empty() && is_for_clocks(&survey, &plan.lost);
-    if plan.groups.is_empty() && !is_for_clocks {
+    if plan.groups.is_empty() {
         bail!(
             "no such group is both leaderless and waiting for that; see `meridian status --groups`"
         );
     }
-    warn(&survey, &plan, is_for_clocks || args.accept_data_loss);
+    warn(&survey, &plan);
     let accepted = if args.accept_data_loss { plan.loss() } else { Loss::Nothing };
-    if plan.loss() > accepted || plan.groups.is_empty() && !args.accept_data_loss {
+    if plan.loss() > accepted {
         bail!("nothing was released; to go ahead, add --accept-data-loss");
     }
 
     // A node that refuses every order, as for a folder that has moved, says so before any replica is frozen.
     let empty = plan.survivors().into_iter().map(|node| (node, WriteOffRequest::default()));
     call_all(&surveyor, &survey, empty.collect())?;
-    if args.accept_data_loss && !plan.lost.is_empty() {
-        tell_the_clocks(&surveyor, &survey, &plan.lost);
-    }
-    if plan.groups.is_empty() {
-        return await_clocks(&surveyor, &args.output);
-    }
     stuck.extend(plan.groups.keys());
     let next = next_step(&survey, &plan);
     let mut command = Command::new(rand::random(), plan, accepted);
@@ -182,32 +175,6 @@ fn replica(node: NodeId, status: &GroupStatus) -> Replica {
     }
 }
 
-/// The clocks may also wait for a node that was drained while it was silent, but only at their next restart.
-fn is_for_clocks(survey: &Survey, lost: &[NodeId]) -> bool {
-    let awaited = survey.awaited_by_clocks();
-    let is_drained = |&node: &NodeId| {
-        let node = usize::from(node);
-        survey.cluster.nodes[node].retired.is_some() && survey.nodes[node].is_err()
-    };
-    let is_ahead_of_need =
-        survey.groups_short_of(Goal::Led).is_empty() && lost.iter().any(is_drained);
-    (!awaited.is_empty() || is_ahead_of_need)
-        && awaited.iter().all(|&node| lost.contains(&(node as NodeId)))
-}
-
-/// Every clock is told, since one that serves may be about to lose its support.
-fn tell_the_clocks(surveyor: &Surveyor, survey: &Survey, lost: &[NodeId]) {
-    let tell = async |(node, era)| {
-        let (write_off, epoch) = (lost.iter().map(|&it| it.into()).collect(), survey.cluster.epoch);
-        let request = ReleaseRequest { write_off, epoch, era, ..Default::default() };
-        if let Err(error) = surveyor.client().release(node, request).await {
-            eprintln!("The clock of {} was not told: {error}", survey.name(node));
-        }
-    };
-    let up = (0..).zip(&survey.nodes).filter_map(|(node, it)| Some((node, it.as_ref().ok()?.era)));
-    block_on(join_all(up.map(tell)));
-}
-
 fn conclude(
     args: &Args,
     surveyor: &Surveyor,
@@ -252,7 +219,7 @@ fn damaged(survey: &Survey, plan: &Plan) -> String {
 }
 
 /// Says what can be lost.
-fn warn(survey: &Survey, plan: &Plan, with_clocks: bool) {
+fn warn(survey: &Survey, plan: &Plan) {
     plan.groups.keys().take(GROUPS_SHOWN).for_each(|&it| eprintln!("{}", survey.describe(it)));
     for loss in BTreeSet::from_iter(plan.groups.values().map(|it| it.loss)) {
         let groups = || plan.groups.values().filter(|it| it.loss == loss);
@@ -292,12 +259,6 @@ fn warn(survey: &Survey, plan: &Plan, with_clocks: bool) {
     }
     if !lost.is_empty() {
         eprintln!("No process of {lost} may have its old data while this command runs.");
-    }
-    if !lost.is_empty() && (with_clocks || plan.loss() > Loss::Nothing) {
-        eprintln!(
-            "With --accept-data-loss the clocks will do without {lost}. If those knew of a later \
-             time, and the time sources have stepped back since, `now` can go back."
-        );
     }
     eprintln!();
 }

@@ -104,9 +104,12 @@ fn a_group_is_not_whole_while_a_full_voter_has_stopped_following() {
 }
 
 #[test]
-fn init_says_that_references_cannot_serve_distant_regions() {
-    for (regions, source, warns) in [(1, "", false), (3, "", true), (3, "follows=127.0.0.1", false)]
-    {
+fn init_says_that_masters_need_sources_for_real_time_and_for_several_regions() {
+    for (regions, source, code, words) in [
+        (1, "", 0, "drifts from UTC"),
+        (3, "", 2, "common source"),
+        (3, "follows=127.0.0.1", 0, "Wrote"),
+    ] {
         let folder = tempfile::tempdir().unwrap();
         let host = |it| {
             let place = format!("127.1.0.{it} region={}", it % regions);
@@ -114,7 +117,8 @@ fn init_says_that_references_cannot_serve_distant_regions() {
         };
         std::fs::write(folder.path().join("hosts"), String::from_iter((1..=9).map(host))).unwrap();
         let dir = folder.path().display();
-        let said = meridian(&format!("init --dir {dir}/new --hosts {dir}/hosts")).succeeds();
-        assert_eq!(said.contains("round trip"), warns, "{said}");
+        let said =
+            meridian(&format!("init --dir {dir}/new --hosts {dir}/hosts")).fails(code, words);
+        assert_eq!(said.contains("follows="), source.is_empty(), "{said}");
     }
 }

@@ -524,7 +524,7 @@ fn each_host_restores_its_own_node_and_a_lost_disk_is_then_refilled() {
 #[test]
 fn a_restored_cluster_whose_clock_is_behind_the_cut_serves_nothing_until_it_is_past() {
     let mut layout = crate::harness::small();
-    layout.shape.settings.time_offset_s = 3_600;
+    layout.shape.settings.time_floor_s = crate::far_ahead::seconds_from_now(3_600);
     let (old, place) = (Cluster::start_with(&layout), tempfile::tempdir().unwrap());
     old.open(2, 100);
     old.pay(1, &[(1, -7), (2, 7)]);
@@ -537,12 +537,11 @@ fn a_restored_cluster_whose_clock_is_behind_the_cut_serves_nothing_until_it_is_p
     }
     meridian(&check_age).fails(1, "behind");
     let new = start_restored(place.path(), "--shards 3");
-    let status = || String::from_utf8(new.run("status").0.stdout).unwrap();
-    eventually("status names the way out", || status().contains("time_offset_s"));
+    let floor = crate::far_ahead::named_floor(&new);
     new.run("balance 1 --timeout 1s").fails(1, "Nothing changed");
 
     let mut file = new.fleet.cluster().clone();
-    file.settings.time_offset_s = 3_700;
+    file.settings.time_floor_s = floor;
     file.save().unwrap();
     assert!(new.pay(2, &[(1, -1), (2, 1)]).timestamp > at);
     assert_eq!(new.balances(&[1, 2]), [92, 108]);

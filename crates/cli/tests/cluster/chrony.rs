@@ -1,4 +1,4 @@
-//! Stock chronyd as a cluster's masters. Each is fed by a stand-in for a GPS receiver, whose time a
+//! Stock chronyd as the masters' sources. Each is fed by a stand-in for a GPS receiver, whose time a
 //! test can step. They run with `-x`, so they leave the system clock alone.
 
 use std::os::unix::net::UnixDatagram;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
-use meridian_cluster::{Address, LOOPBACK, Master};
+use meridian_cluster::{Address, LOOPBACK};
 use meridian_fleet::{Lifetime, Ports, spawn};
 
 const BINARY: &str = "/usr/sbin/chronyd";
@@ -16,10 +16,11 @@ const PER_REGION: u16 = 5;
 const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
 
 pub struct Chronyds {
-    pub masters: Vec<Master>,
+    /// Five for each region.
+    pub addresses: Vec<Address>,
     processes: Vec<Child>,
-    /// How far the receivers' time is from the system clock. They stop when this is dropped.
-    offset_ms: Arc<AtomicI64>,
+    /// How far each region's receivers' time is from the system clock. They stop when this is dropped.
+    offset_ms: Arc<Vec<AtomicI64>>,
     _ports: Ports,
 }
 
@@ -32,36 +33,34 @@ impl Chronyds {
             return None;
         }
         let ports = Ports::reserve((regions * PER_REGION).into()).unwrap();
-        let (mut masters, mut processes, mut receivers) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut addresses, mut processes, mut receivers) = (Vec::new(), Vec::new(), Vec::new());
         for (index, port) in (0..regions * PER_REGION).zip(ports.base..) {
             let name = format!("ntp{index}");
             receivers.push(folder.join(&name).with_extension("gps"));
             processes.push(start_one(&folder.join(&name), port));
-            masters.push(Master {
-                machine: name.clone(),
-                name,
-                region: index / PER_REGION,
-                address: Address::new(LOOPBACK, port),
-                control: None,
-                bind: None,
-                external: true,
-                keyless: true,
-                source: None,
-            });
+            addresses.push(Address::new(LOOPBACK, port));
         }
-        let offset_ms = Arc::new(AtomicI64::new(offset_ms));
+        let offset_ms = Arc::new(Vec::from_iter((0..regions).map(|_| AtomicI64::new(offset_ms))));
         let offset = Arc::downgrade(&offset_ms);
         std::thread::spawn(move || {
-            while let Some(offset_ms) = offset.upgrade().map(|it| it.load(Relaxed)) {
-                feed(&receivers, offset_ms);
+            while let Some(offset_ms) = offset.upgrade() {
+                for (region, offset_ms) in receivers.chunks(PER_REGION.into()).zip(offset_ms.iter())
+                {
+                    feed(region, offset_ms.load(Relaxed));
+                }
+                drop(offset_ms);
                 std::thread::sleep(SAMPLE_PERIOD);
             }
         });
-        Some(Self { masters, processes, offset_ms, _ports: ports })
+        Some(Self { addresses, processes, offset_ms, _ports: ports })
     }
 
     pub fn step_all(&self, by_ms: i64) {
-        self.offset_ms.fetch_add(by_ms, Relaxed);
+        (0..self.offset_ms.len()).for_each(|region| self.step_region(region, by_ms));
+    }
+
+    pub fn step_region(&self, region: usize, by_ms: i64) {
+        self.offset_ms[region].fetch_add(by_ms, Relaxed);
     }
 
     pub fn stop_receivers(&mut self) {
@@ -69,8 +68,8 @@ impl Chronyds {
     }
 
     pub fn kill_region(&mut self, region: u16) {
-        let all = self.masters.iter().zip(&mut self.processes);
-        all.filter(|(master, _)| master.region == region).for_each(|(_, it)| it.kill().unwrap());
+        let servers = self.processes.chunks_mut(PER_REGION.into()).nth(region.into()).unwrap();
+        servers.iter_mut().for_each(|it| it.kill().unwrap());
     }
 }
 

@@ -57,7 +57,10 @@ fn killing_the_references_never_moves_time_back() {
     await_doubts(&cluster, [""; 5]);
     assert!(now(&cluster)["earliest"].as_i64() > before["latest"].as_i64());
     let log = std::fs::read_to_string(cluster.fleet.log_path("master0")).unwrap();
-    assert!(!log.contains("found wrong"), "the master saw the reference move: {log}");
+    assert!(
+        log.lines().filter(|it| it.contains("offset=")).all(|it| it.contains("offset=0")),
+        "the master saw the reference move: {log}"
+    );
 }
 
 #[test]

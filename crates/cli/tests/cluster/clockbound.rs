@@ -74,7 +74,17 @@ fn the_bound_covers_a_system_clock_that_is_wrong() {
     let mut cluster = Cluster::create(&small());
     let Some(servers) = Chronyds::start(cluster.folder(), 1, -15_000) else { return };
     crate::sources::switch_to(&mut cluster, &servers);
+    crate::masters::ALL.iter().for_each(|it| cluster.fleet.start(it).unwrap());
     let mut daemon = Daemon::start(&cluster, &cluster.folder().join("shm0"));
     let bound = daemon.assert_true(Span::from_secs(-15));
     assert!(bound < Span::from_secs(16), "{bound}");
+}
+
+#[test]
+fn the_bound_holds_the_time_of_the_sources_while_an_offset_is_booked() {
+    let Some((cluster, servers)) = following_real_servers() else { return };
+    servers.step_all(15_000);
+    crate::steps::await_offset(&cluster, &[0, 1, 2], Span::from_secs(-15));
+    let mut daemon = Daemon::start(&cluster, &cluster.folder().join("shm0"));
+    eventually("it is known", || daemon.assert_true(Span::from_secs(15)) < Span::from_secs(16));
 }

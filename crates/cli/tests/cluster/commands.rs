@@ -83,7 +83,7 @@ fn init_lays_out_six_hundred_hosts_and_names_a_bad_line() {
     let cluster = ClusterFile::load(dir.join(FILE_NAME)).unwrap();
     assert_eq!((cluster.regions, cluster.settings.liars), (3, 2));
     let references = cluster.references.iter().map(|it| (it.region, &*it.machine));
-    assert!(references.eq([(0, "127.1.0.1"), (1, "127.1.0.2"), (2, "127.1.0.3")]));
+    assert!(references.eq([(0, "127.1.0.1")]));
     assert!(!cluster.settings.allow_faults);
     assert_eq!(cluster.settings.restores, None, "only the operator can state that");
     let add = format!("add-node --cluster {} --host 127.1.3.1 --no-wait", cluster.path.display());
@@ -94,7 +94,6 @@ fn init_lays_out_six_hundred_hosts_and_names_a_bad_line() {
     cluster.secrets().unwrap().peer_tls("node600").unwrap();
 }
 
-/// One process runs all three references, as their addresses are all this host's.
 #[test]
 fn a_cluster_from_init_gets_its_time_with_no_further_word() {
     let folder = tempfile::tempdir().unwrap();
@@ -111,12 +110,9 @@ fn a_cluster_from_init_gets_its_time_with_no_further_word() {
 
     let cluster = ClusterFile::load(dir.join(FILE_NAME)).unwrap();
     let mut fleet = Fleet::of(BINARY.as_ref(), cluster, Lifetime::Tied);
-    let mut references = spawn(fleet.command("reference"), Lifetime::Tied).unwrap();
     fleet.start("master0").unwrap();
     let tells_the_time = || fleet.command("clock").output().unwrap().status.success();
     eventually("the master has the time", tells_the_time);
-    fleet.kill_all().unwrap();
-    references.wait().unwrap();
 }
 
 #[test]

@@ -1,56 +1,49 @@
 //! The runbook's way out for a ledger that has used a time far ahead.
 
 use meridian_fleet::{Goal, block_on};
+use meridian_time::{Span, Timestamp};
 
-use crate::harness::{Cluster, assert_sound, eventually};
+use crate::harness::{Cluster, assert_sound, eventually, small};
+use crate::masters::{ALL, edit, power_off, tells_a_time_above};
 
-fn give_masters(cluster: &Cluster, fault: &str) {
-    for master in cluster.fleet.cluster().masters_in(0) {
-        cluster.run(&format!("fault {} {fault}", master.name)).succeeds();
-    }
+/// The floors that `status` names, once every node does.
+pub fn named_floor(cluster: &Cluster) -> u32 {
+    let mut floors: Vec<u32> = vec![];
+    eventually("every node names a floor", || {
+        let status = String::from_utf8(cluster.run("status --json").0.stdout).unwrap();
+        let named = status.split("`time_floor_s = ").skip(1);
+        floors = named.map(|it| it.split('`').next().unwrap().parse().unwrap()).collect();
+        floors.len() >= 3
+    });
+    floors.into_iter().max().unwrap()
 }
 
-#[test]
-fn the_offset_that_status_names_lets_payments_resume_above_all_that_was_said() {
-    let mut cluster = Cluster::start();
-    cluster.fleet.wait_for(Goal::Settled).unwrap();
-    let now = |cluster: &Cluster| block_on(cluster.client.now_on(0)).ok().map(|it| it.earliest);
-    let mut said = None;
-    eventually("it tells the time", || {
-        said = now(&cluster);
-        said.is_some()
-    });
-    let far = said.map(|it| it + meridian_time::Span::from_secs(86_400));
-    give_masters(&cluster, "lie 31536000s");
-    eventually("every node names the leap", || {
-        let status = String::from_utf8(cluster.run("status --json").0.stdout).unwrap();
-        status.matches("hours ahead").count() >= 3
-    });
-    for node in ["node0", "node1", "node2"] {
-        cluster.fleet.stop(node).unwrap();
-        cluster.fleet.start(node).unwrap();
-    }
-    eventually("it tells a time far ahead", || {
-        said = now(&cluster);
-        said > far
-    });
-    give_masters(&cluster, "heal");
+pub fn seconds_from_now(seconds: u32) -> u32 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32 + seconds
+}
 
-    let mut offsets: Vec<u32> = vec![];
-    eventually("every node names an offset", || {
-        let status = String::from_utf8(cluster.run("status --json").0.stdout).unwrap();
-        let named = status.split("`time_offset_s = ").skip(1);
-        offsets = named.map(|it| it.split('`').next().unwrap().parse().unwrap()).collect();
-        offsets.len() >= 3
-    });
-    assert_eq!(now(&cluster), None);
-    let mut file = cluster.fleet.cluster().clone();
-    file.settings.time_offset_s = offsets.into_iter().max().unwrap();
-    file.save().unwrap();
-    cluster.fleet.reload().unwrap();
-    eventually("it tells the time again", || {
-        now(&cluster).inspect(|&now| assert!(Some(now) > said)).is_some()
-    });
+/// The time was a year ahead of the sources, and then all masters have lost their disks.
+#[test]
+fn the_floor_that_status_names_lets_payments_resume_above_all_that_was_said() {
+    let mut layout = small();
+    layout.shape.settings.time_floor_s = seconds_from_now(31_536_000);
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    let far = Timestamp::ZERO + Span::from_secs(seconds_from_now(86_400).into());
+    let said = tells_a_time_above(&cluster, 0, far);
+    for master in ALL {
+        power_off(&mut cluster, master);
+        let file = cluster.fleet.cluster();
+        [file.ceiling_path(master), file.epoch_path(master)]
+            .map(|it| std::fs::remove_file(it).unwrap());
+    }
+    edit(&mut cluster, |file| file.settings.time_floor_s = 0);
+    ALL.iter().for_each(|it| cluster.fleet.start(it).unwrap());
+
+    let floor = named_floor(&cluster);
+    block_on(cluster.client.now_on(0)).unwrap_err();
+    edit(&mut cluster, |file| file.settings.time_floor_s = floor);
+    tells_a_time_above(&cluster, 0, said);
     cluster.fleet.wait_for(Goal::Settled).unwrap();
     assert_sound(cluster.load(4));
 }

@@ -275,7 +275,7 @@ fn a_node_without_time_refuses_and_hands_over_its_shards() {
     cluster.fleet.wait_for(Goal::Settled).unwrap();
 }
 
-/// Under the references the last agreement serves for 11 s, and these answers would give ±25 ms.
+/// The last agreement serves for 10 s, and these answers would give ±25 ms.
 #[test]
 fn masters_that_are_slow_to_reach_cause_no_refusal_while_the_last_agreement_serves() {
     let cluster = whole_cluster();

@@ -1,12 +1,13 @@
 //! When a node gives up the proof that its disk is not old, and when it keeps it.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use meridian_api::pb::group_status::Role;
 use meridian_fleet::Goal;
+use meridian_time::Span;
 
 use crate::harness::{Cluster, eventually};
+use crate::masters::{ALL, step_sources};
 use crate::sources::on_real_servers;
+use crate::steps::await_offset;
 
 /// With a confirmed transfer, and node2 down.
 pub fn short_of_a_node() -> Cluster {
@@ -28,15 +29,6 @@ pub fn await_held(cluster: &Cluster) {
         };
         (0..groups).all(waits)
     });
-}
-
-/// Whether these nodes' clocks have followed a step of 2 s.
-pub fn are_ahead(cluster: &Cluster, nodes: &[u16]) -> bool {
-    let surveyor = cluster.surveyor();
-    let survey = surveyor.survey();
-    let ahead = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_millis(1_500)).as_nanos() as i64;
-    let clock = |node: u16| survey.nodes[usize::from(node)].as_ref().ok()?.clock;
-    nodes.iter().all(|&node| clock(node).is_some_and(|it| it.earliest > ahead))
 }
 
 /// How often any replica on the running nodes has ended a recovery.
@@ -128,42 +120,32 @@ fn a_proved_start_rejoins_beside_a_dead_node_while_its_masters_are_silent() {
 #[test]
 fn a_step_of_the_sources_stops_no_group_beside_a_dead_node_and_spoils_no_proof() {
     let mut cluster = short_of_a_node();
-    let step = |cluster: &Cluster, to: &str| {
-        for master in cluster.fleet.cluster().masters_in(0) {
-            cluster.run(&format!("fault {} lie {to}", master.name)).succeeds();
-        }
-    };
     let before = cluster.pay(2, &[(1, -10), (2, 10)]).timestamp;
-    step(&cluster, "1h");
-    let mut id = 2;
-    eventually("a transfer is confirmed on the new line", || {
-        id += 1;
-        cluster.pay(id, &[(1 + id as u64 % 2, -1), (2 - id as u64 % 2, 1)]).timestamp
-            > before + meridian_time::Span::from_secs(3_000)
-    });
+    step_sources(&cluster, Span::from_secs(3_600));
+    await_offset(&cluster, &[0, 1], Span::from_secs(-3_600));
+    assert!(cluster.pay(3, &[(1, -1), (2, 1)]).timestamp > before);
     let balances = cluster.balances(&[1, 2]);
     cluster.fleet.kill_process("node1").unwrap();
-    step(&cluster, "3599s");
+    step_sources(&cluster, Span::from_secs(3_599));
     cluster.fleet.start("node1").unwrap();
     assert_eq!(cluster.balances(&[1, 2]), balances);
 }
 
-/// The clocks then wait a minute for the lost region's to run out, so this stops at the elections.
 #[test]
-fn under_stock_servers_groups_elect_leaders_after_a_step_with_a_region_lost() {
+fn under_real_servers_groups_serve_after_a_step_with_a_region_lost() {
     let Some((mut cluster, mut servers)) = on_real_servers() else { return };
     cluster.fleet.wait_for(Goal::Settled).unwrap();
     let surveyor = cluster.surveyor();
     let left = [1, 2, 4, 5];
     servers.kill_region(0);
-    ["node0", "node3"].iter().for_each(|node| cluster.fleet.kill(node).unwrap());
+    ["node0", "node3"].iter().chain(&ALL).for_each(|node| cluster.fleet.kill(node).unwrap());
     servers.step_all(2_000);
-    eventually("every clock has followed the step", || are_ahead(&cluster, &left));
+    await_offset(&cluster, &left, Span::from_secs(-2));
     eventually("every group has a leader", || {
         let survey = surveyor.survey();
         let leads = |node, group| {
             let replica = survey.replica(node, group);
-            replica.is_some_and(|it| matches!(it.role(), Role::Leader | Role::Elected))
+            replica.is_some_and(|it| it.role() == Role::Leader)
         };
         (0..survey.cluster.groups).all(|group| left.iter().any(|&node| leads(node, group)))
     });

@@ -416,7 +416,7 @@ fn a_long_cluster_file_is_not_copied_for_all_who_ask_at_once() {
     let cluster = start();
     let mut file = cluster.fleet.cluster().clone();
     // No node uses this, so it is the quickest way to a long file.
-    file.references[0].state_file = "x".repeat(FILE_BYTES).into();
+    file.references[0].machine = "x".repeat(FILE_BYTES);
     file.save().unwrap();
     let courier = Courier::new(&file, Role::Auditor, PATIENCE).unwrap();
     let is_given = || block_on(courier.fetch_any(0)).is_ok_and(|it| it.unwrap().len() > FILE_BYTES);

@@ -147,6 +147,15 @@ fn the_console_shows_a_lying_master_and_a_dead_node() {
 }
 
 #[test]
+fn the_console_shows_a_booked_offset() {
+    let cluster = Cluster::start();
+    crate::masters::step_sources(&cluster, meridian_time::Span::from_secs(-2));
+    once_it_shows(&["ahead of the time sources", "The time sources have stepped"], || {
+        cluster.console()
+    });
+}
+
+#[test]
 fn the_console_points_to_the_references_when_they_are_dead() {
     let mut cluster = Cluster::start();
     (0..3).for_each(|it| cluster.fleet.kill(&format!("reference{it}")).unwrap());

@@ -8,7 +8,7 @@ use meridian_fleet::{Goal, PATIENCE, block_on};
 use meridian_timekeeper::cluster::ask_protections;
 
 use crate::access::{curl_at, token};
-use crate::harness::{Cluster, eventually};
+use crate::harness::{BINARY, Cluster, eventually};
 use crate::hosts::{Hosts, OPERATOR, layout};
 use crate::revocations::replace_and_revoke;
 use crate::tokens::{add, run_with};
@@ -104,7 +104,7 @@ fn known_bug_a_client_that_has_not_heard_of_a_retirement_takes_the_revoked_key()
 }
 
 #[test]
-fn the_time_key_is_replaced_one_process_at_a_time_and_the_old_one_stops_working() {
+fn the_time_keys_are_replaced_one_process_at_a_time_and_the_old_one_stops_working() {
     let mut cluster = Cluster::start_with(&layout(1));
     cluster.open(2, 100);
     let (file, path) = (cluster.fleet.cluster().clone(), cluster.folder().join("secrets/ntp.key"));
@@ -128,15 +128,48 @@ fn the_time_key_is_replaced_one_process_at_a_time_and_the_old_one_stops_working(
     assert!(ask_protections(&file).unwrap().is_empty());
 }
 
-/// The key is symmetric, so whoever is answered with it can also answer.
+/// Each host has only the keys that docs/deploy.md lists, and node2's has master2 too.
 #[test]
-#[should_panic(expected = "a revoked host has the masters' key")]
-fn known_bug_a_revoked_host_keeps_the_key_of_every_master() {
-    let has_it = {
-        let hosts = with_a_revoked_node();
-        (0..100).any(|_| !ask_protections(&hosts.file("node2")).unwrap().is_empty())
-    };
-    assert!(!has_it, "a revoked host has the masters' key");
+fn a_revoked_host_has_no_key_with_which_to_answer_for_another_master() {
+    let mut cluster = Cluster::create(&layout(1));
+    let (file, secrets) = (cluster.fleet.cluster().clone(), cluster.folder().join("secrets"));
+    let stolen = cluster.folder().join("stolen");
+    std::fs::create_dir_all(stolen.join("secrets")).unwrap();
+    std::fs::rename(secrets.join("ntp.key"), cluster.folder().join("kept")).unwrap();
+    cluster.fleet.up().unwrap();
+    let copy = meridian_cluster::ClusterFile { path: stolen.join("cluster.toml"), ..file.clone() };
+    copy.save().unwrap();
+    let mut thief =
+        meridian_fleet::Fleet::of(BINARY.as_ref(), copy, meridian_fleet::Lifetime::Tied);
+    std::fs::copy(secrets.join("operator.token"), stolen.join("secrets/operator.token")).unwrap();
+
+    cluster.fleet.kill("master0").unwrap();
+    let own = meridian_cluster::key_id("master0", "master0");
+    let held = ["node2", "master2"]
+        .map(|it| std::fs::read_to_string(secrets.join(format!("{it}.ntp"))).unwrap());
+    let held = Vec::from_iter(
+        held.iter().flat_map(|it| it.lines()).filter_map(|it| it.split_once(" AES128")),
+    );
+    assert_eq!(held.len(), 2 * (file.masters.len() + file.references.len()));
+    let sound = std::fs::read_to_string(secrets.join("master0.ntp")).unwrap();
+    let (_, secret) = sound.split_once(&format!("{own} AES128")).unwrap();
+    let secret = secret.lines().next().unwrap();
+    // The true secret comes last, to show that the scene would tell.
+    for (key, is_heard) in held.iter().map(|it| (it.1, false)).chain([(secret, true)]) {
+        let path = stolen.join("secrets/master0.ntp");
+        std::fs::copy(secrets.join("master0.ntp"), &path).unwrap();
+        std::fs::write(&path, sound.replace(secret, key)).unwrap();
+        thief.start("master0").unwrap();
+        eventually("it listens", || thief.last_words("master0").contains("is listening"));
+        match is_heard {
+            true => eventually("it is heard", || {
+                ask_protections(&file).unwrap().contains_key("master0")
+            }),
+            false => assert!(!ask_protections(&file).unwrap().contains_key("master0")),
+        }
+        thief.kill_process("master0").unwrap();
+        std::fs::remove_file(thief.log_path("master0")).unwrap();
+    }
 }
 
 #[test]

@@ -25,17 +25,11 @@ fn a_list_that_repeats_its_nodes_is_not_logged_whole() {
     let cluster = Cluster::start();
     let operator = token(&cluster, Role::Operator);
     let many = || vec![2; 1 << 20];
-    let era = cluster.surveyor().survey().nodes.swap_remove(0).unwrap().era;
-    let release = pb::ReleaseRequest { era, write_off: many(), ..Default::default() };
-    call(&cluster, "/meridian.v1.Admin/Release", Some(&operator), release).unwrap();
     let cut = pb::CutLinksRequest { drop_to: many(), drop_from: many(), ..Default::default() };
     call(&cluster, "/meridian.v1.Admin/CutLinks", Some(&operator), cut).unwrap();
     // A line may be written after the answer has left.
     let log = || std::fs::read_to_string(cluster.fleet.log_path("node0")).unwrap();
-    eventually("both calls are logged", || {
-        let log = log();
-        log.contains("write_off=[2]") && log.contains("to=[2] from=[2]")
-    });
+    eventually("the call is logged", || log().contains("to=[2] from=[2]"));
     let longest = log().lines().map(str::len).max().unwrap();
     assert!(longest < 2 << 10, "a line of {longest} bytes");
 }

@@ -104,9 +104,8 @@ fn rebalance_gives_up_what_it_measured_before_a_change() {
     assert_eq!(child.wait().unwrap().code(), Some(1));
 }
 
-/// A write-off must name every silent node, such as one that was drained earlier.
 #[test]
-fn the_write_off_that_a_drain_of_silent_nodes_suggests_is_taken() {
+fn a_drain_of_silent_nodes_needs_no_write_off_for_the_next_restart() {
     let mut layout = LocalLayout { nodes: 7, lanes: 1, ..small() };
     (layout.shape.shards, layout.shape.groups) = (1, Some(1));
     let mut cluster = Cluster::start_with(&layout);
@@ -115,9 +114,11 @@ fn the_write_off_that_a_drain_of_silent_nodes_suggests_is_taken() {
     for name in ["node3", "node4", "node5"] {
         cluster.fleet.kill(name).unwrap();
     }
-    let said = cluster.run("drain node3 node4 node5 --without-majority --timeout-s 120").succeeds();
-    let suggested = said.split('`').find(|it| it.contains("--write-off")).unwrap();
-    cluster.run(suggested.strip_prefix("meridian ").unwrap()).succeeds();
+    cluster.run("drain node3 node4 node5 --without-majority --timeout-s 120").succeeds();
+    let left = ["node0", "node1", "node2"];
+    left.iter().for_each(|it| cluster.fleet.kill(it).unwrap());
+    left.iter().for_each(|it| cluster.fleet.start(it).unwrap());
+    cluster.open(2, 10);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use serde_json::Value;
 
 use crate::harness::{Cluster, assert_sound, eventually, meridian, small};
 use crate::marks::{await_held, short_of_a_node};
+use crate::masters::{ALL, await_serving};
 
 const ONE_OF_EACH: [(&str, &str); 3] =
     [("node", "node1"), ("master", "master1"), ("reference", "reference1")];
@@ -106,40 +107,20 @@ fn a_moved_folder_takes_a_write_off_only_once_it_has_caught_up_or_its_old_machin
     cluster.run("release --write-off node0,node2 --accept-data-loss").succeeds();
 }
 
+/// Its original may have told the time a moment ago.
 #[test]
-fn a_restored_reference_waits_to_hear_both_others_though_a_restarted_one_does_not() {
+fn a_restored_master_is_silent_for_a_samples_life_though_a_restarted_one_resumes() {
     let mut cluster = Cluster::start();
-    let state = |cluster: &Cluster| status_of(cluster, "reference", "reference1")["state"].clone();
-    let has_time = |cluster: &Cluster| state(cluster) == "active" || state(cluster) == "standby";
-    eventually("it has the time", || has_time(&cluster));
-    cluster.fleet.kill("reference2").unwrap();
-    cluster.fleet.kill_process("reference1").unwrap();
-    cluster.fleet.start("reference1").unwrap();
-    eventually("it has the time again", || has_time(&cluster));
+    await_serving(&cluster, &ALL);
+    cluster.fleet.kill_process("master1").unwrap();
+    cluster.fleet.start("master1").unwrap();
+    await_serving(&cluster, &["master1"]);
 
-    restore(&cluster, "reference1");
-    cluster.fleet.start("reference1").unwrap();
-    eventually("it answers", || state(&cluster) != "does not answer");
-    assert_eq!(state(&cluster), "waits to hear both other references, or for --create");
-    cluster.fleet.start("reference2").unwrap();
-    eventually("it has rejoined", || has_time(&cluster));
-}
-
-/// Its original may have begun time since the snapshot.
-#[test]
-fn a_restored_reference_gives_up_its_leave_to_begin_time() {
-    let mut cluster = Cluster::create(&small());
-    let file = cluster.fleet.cluster().clone();
-    let note = file.locate(&file.references[0].state_file).with_added_extension("create");
-    let mut child = start_own(&cluster, "reference", "reference0");
-    assert!(note.exists());
-    restore(&cluster, "reference0");
-    assert_eq!(child.wait().unwrap().code(), Some(EXIT_RESTORED));
-    assert!(!note.exists());
-    cluster.fleet.start("reference0").unwrap();
-    let state = || status_of(&cluster, "reference", "reference0")["state"].clone();
-    eventually("it answers", || state() != "does not answer");
-    assert_eq!(state(), "waits to hear both other references, or for --create");
+    restore(&cluster, "master1");
+    let began = std::time::Instant::now();
+    cluster.fleet.start("master1").unwrap();
+    await_serving(&cluster, &["master1"]);
+    assert!(began.elapsed().as_secs() >= 10, "it served after {:?}", began.elapsed());
 }
 
 /// What must happen depends on the machine that runs the test, so it asks first.

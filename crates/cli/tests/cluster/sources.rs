@@ -1,13 +1,17 @@
-//! Which sources of time the nodes ask, and changing them while they run.
+//! Which masters the nodes ask and which sources those follow, and changing both while they run.
 
 use std::thread::sleep;
 use std::time::Duration;
 
-use meridian_cluster::{Address, LocalLayout};
+use meridian_cluster::{Address, LocalLayout, Source};
 use meridian_fleet::Ports;
+use meridian_time::{Span, Timestamp};
 
 use crate::chrony::Chronyds;
 use crate::harness::{Cluster, assert_sound, eventually, small};
+use crate::masters::{edit, tells_a_time_above};
+use crate::references::assert_nothing_missed;
+use crate::steps::await_offset;
 
 fn serving(cluster: &Cluster) -> usize {
     let status = cluster.run("status --json").0.stdout;
@@ -15,22 +19,35 @@ fn serving(cluster: &Cluster) -> usize {
     status["nodes"].as_array().unwrap().iter().filter(|node| node["serving"] == true).count()
 }
 
+/// Has each master follow one of the servers.
 pub fn switch_to(cluster: &mut Cluster, servers: &Chronyds) {
-    let mut file = cluster.fleet.cluster().clone();
-    (file.references, file.masters) = (Vec::new(), servers.masters.clone());
-    file.save().unwrap();
-    cluster.fleet.reload().unwrap();
+    edit(cluster, |file| {
+        for (master, server) in file.masters.iter_mut().zip(&servers.addresses) {
+            master.source = Some(Source::Ntp(server.clone()));
+        }
+        assert!(file.validate().unwrap_err().to_string().contains("remove the references"));
+        file.references.clear();
+    });
+}
+
+/// The servers keep this host's system time.
+pub fn under_chronyd(layout: &LocalLayout) -> Option<(Cluster, Chronyds)> {
+    let mut cluster = Cluster::create(layout);
+    let servers = Chronyds::start(cluster.folder(), layout.shape.regions as u16, 0)?;
+    switch_to(&mut cluster, &servers);
+    cluster.fleet.up().unwrap();
+    Some((cluster, servers))
+}
+
+pub fn following_real_servers() -> Option<(Cluster, Chronyds)> {
+    under_chronyd(&small())
 }
 
 /// Six nodes in three regions, each region with its own servers.
 pub fn on_real_servers() -> Option<(Cluster, Chronyds)> {
     let mut layout = LocalLayout { nodes: 6, lanes: 1, ..small() };
     layout.shape.regions = 3;
-    let mut cluster = Cluster::create(&layout);
-    let servers = Chronyds::start(cluster.folder(), 3, 0)?;
-    switch_to(&mut cluster, &servers);
-    cluster.fleet.up().unwrap();
-    Some((cluster, servers))
+    under_chronyd(&layout)
 }
 
 #[test]
@@ -79,38 +96,19 @@ fn masters_on_one_machine_count_as_one_liar() {
 
 /// As docs/deploy.md says. Real time is behind the simulated one here, which is the harder way.
 #[test]
-fn a_running_cluster_moves_from_the_simulated_reference_to_real_servers() {
+fn a_running_cluster_moves_from_the_simulated_reference_to_real_servers_in_one_edit() {
     let mut cluster = Cluster::start();
     let Some(servers) = Chronyds::start(cluster.folder(), 1, -15_000) else { return };
-    let traffic = cluster.load(5);
-    for master in cluster.fleet.cluster().masters.clone() {
-        cluster.fleet.stop(&master.name).unwrap();
-    }
-    let mut last = cluster.run("now --json").json();
-    eventually("no node serves", || {
-        let now = cluster.run("now --json --timeout 200ms").0;
-        if now.status.success() {
-            last = serde_json::from_slice(&now.stdout).unwrap();
-        }
-        serving(&cluster) == 0
-    });
-    switch_to(&mut cluster, &servers);
-    let first = cluster.run("now --json --timeout 2m").json();
-    assert!(first["latest"].as_i64() > last["earliest"].as_i64(), "{last}, and then {first}");
-    assert_sound(traffic);
-}
-
-#[test]
-fn nodes_that_share_a_file_can_change_their_sources_in_one_edit() {
-    let mut cluster = Cluster::start();
-    let Some(servers) = Chronyds::start(cluster.folder(), 1, -2_000) else { return };
-    let traffic = cluster.load_at(500, 6);
+    let traffic = cluster.load_at(500, 8);
     sleep(Duration::from_secs(2));
-    let old = cluster.fleet.cluster().masters.clone();
+    let said = tells_a_time_above(&cluster, 0, Timestamp::ZERO);
     switch_to(&mut cluster, &servers);
-    assert_sound(traffic);
-    old.iter().for_each(|master| cluster.fleet.kill(&master.name).unwrap());
-    cluster.pay(1, &[(1, -1), (2, 1)]);
+    await_offset(&cluster, &[0, 1, 2], Span::from_secs(15));
+    ["reference0", "reference1", "reference2"]
+        .iter()
+        .for_each(|it| cluster.fleet.kill(it).unwrap());
+    tells_a_time_above(&cluster, 1, said);
+    assert_nothing_missed(traffic);
 }
 
 #[test]
@@ -118,27 +116,15 @@ fn a_move_to_real_servers_beside_a_dead_node_stops_no_group() {
     let mut cluster = crate::marks::short_of_a_node();
     let Some(servers) = Chronyds::start(cluster.folder(), 1, 2_000) else { return };
     switch_to(&mut cluster, &servers);
-    eventually("every clock has followed the step", || crate::marks::are_ahead(&cluster, &[0, 1]));
+    await_offset(&cluster, &[0, 1], Span::from_secs(-2));
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
-}
-
-#[test]
-fn real_servers_all_step_by_a_second_either_way() {
-    let Some((cluster, servers)) = on_real_servers() else { return };
-    let traffic = cluster.load_at(500, 12);
-    for by_ms in [1_000, -1_000, -1_000] {
-        sleep(Duration::from_secs(3));
-        servers.step_all(by_ms);
-    }
-    let findings = traffic.finish().unwrap();
-    eprintln!("{findings}");
-    findings.verdict().unwrap();
 }
 
 fn regions_go_on_without_one(outage_s: u32) {
     let Some((mut cluster, mut servers)) = on_real_servers() else { return };
     let traffic = cluster.load_at(500, outage_s + 1);
     servers.kill_region(0);
+    crate::masters::ALL.iter().for_each(|it| cluster.fleet.kill(it).unwrap());
     for node in cluster.fleet.cluster().nodes.clone().iter().filter(|node| node.region == 0) {
         cluster.fleet.kill(&node.name).unwrap();
     }
@@ -160,22 +146,6 @@ fn regions_with_real_servers_keep_time_without_each_other_for_five_minutes() {
     regions_go_on_without_one(300);
 }
 
-/// Each of its own masters follows one of the servers, which keep this host's system time.
-pub fn following_real_servers() -> Option<(Cluster, Chronyds)> {
-    let mut cluster = Cluster::create(&small());
-    let servers = Chronyds::start(cluster.folder(), 1, 0)?;
-    let mut file = cluster.fleet.cluster().clone();
-    for (master, server) in file.masters.iter_mut().zip(&servers.masters) {
-        master.source = Some(meridian_cluster::Source::Ntp(server.address.clone()));
-    }
-    assert!(file.save().unwrap_err().to_string().contains("remove the references"));
-    file.references.clear();
-    file.save().unwrap();
-    cluster.fleet.reload().unwrap();
-    cluster.fleet.up().unwrap();
-    Some((cluster, servers))
-}
-
 #[test]
 fn masters_follow_real_servers_and_admit_it_when_those_are_gone() {
     let Some((mut cluster, servers)) = following_real_servers() else { return };
@@ -192,13 +162,13 @@ fn masters_follow_real_servers_and_admit_it_when_those_are_gone() {
 }
 
 #[test]
-fn clock_warns_of_a_server_whose_bound_will_pass_the_limit() {
-    let mut cluster = Cluster::create(&small());
-    let Some(mut servers) = Chronyds::start(cluster.folder(), 1, 0) else { return };
-    switch_to(&mut cluster, &servers);
-    eventually("the servers know the time", || cluster.run("clock").0.status.success());
+fn clock_warns_of_a_server_whose_bound_nears_the_limit() {
+    let Some((cluster, mut servers)) = following_real_servers() else { return };
     servers.stop_receivers();
-    eventually("it warns", || cluster.run("clock").said().contains("It will pass 10ms in"));
+    eventually("it warns", || {
+        let clock = cluster.run("clock");
+        clock.0.status.success() && clock.said().contains("and the limit is 10ms")
+    });
 }
 
 #[test]
@@ -216,6 +186,8 @@ fn init_gives_masters_their_sources_and_no_references() {
         ))
     };
     init("faulty", "/dev/ptp0").fails(2, "needs `error_us` or `error_file`");
+    init("mixed", "x\nmaster t5.example").fails(2, "give one to all, or to none");
+    init("stock", "x\nntp gps.example").fails(2, "`master HOST follows=gps.example`");
     init("sound", "/dev/ptp0 error_us=50 ahead_s=37").succeeds();
     let file = std::fs::read_to_string(folder.path().join("sound/cluster.toml")).unwrap();
     for part in
@@ -230,8 +202,7 @@ fn a_leap_that_the_nodes_do_not_follow_expires_no_token() {
     let Some((cluster, servers)) = following_real_servers() else { return };
     let token = crate::tokens::add(&cluster, "books --role auditor --expires 1d");
     servers.step_all(3 * 86_400_000);
-    let has_leapt = || cluster.run("status").said().contains("have leapt");
-    eventually("the nodes refuse the leap", has_leapt);
+    await_offset(&cluster, &[0, 1, 2], Span::from_secs(-3 * 86_400));
     for _ in 0..5 {
         let said = crate::tokens::run_with(&cluster, &token, "now --timeout 300ms").said();
         assert!(!said.contains("expired"), "{said}");

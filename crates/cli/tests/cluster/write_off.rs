@@ -172,7 +172,6 @@ fn nodes_that_restart_at_once_after_a_write_off_do_not_back_each_other() {
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
-/// A clock that has restarted does without the lost machines only while it hears its masters.
 #[test]
 fn a_write_off_says_so_if_its_new_leaders_wait_for_the_time() {
     let mut cluster = Cluster::start_with(&LocalLayout { nodes: 4, ..small() });
@@ -196,6 +195,9 @@ fn a_write_off_says_so_if_its_new_leaders_wait_for_the_time() {
     });
     let masters = cluster.fleet.cluster().masters.clone();
     masters.iter().for_each(|it| cluster.fleet.kill(&it.name).unwrap());
+    eventually("the clocks have run out", || {
+        surveyor.survey().nodes.iter().flatten().all(|it| !it.serving)
+    });
     cluster.run("release --write-off node0,node1 --accept-data-loss").fails(1, "cannot serve yet");
 
     masters.iter().for_each(|it| cluster.fleet.start(&it.name).unwrap());
@@ -241,9 +243,9 @@ fn a_write_off_installs_the_log_of_a_retired_node() {
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
-/// The group has its majority. But the two nodes that are not in doubt are only half of the cluster.
+/// The two nodes that are not in doubt are only half of the cluster.
 #[test]
-fn a_release_ends_the_wait_of_the_clocks_for_a_rebooted_node_without_replicas() {
+fn no_clock_waits_for_a_dead_node_beside_a_rebooted_one_without_replicas() {
     let mut layout = LocalLayout { nodes: 4, ..small() };
     layout.shape.shards = 1;
     let mut cluster = Cluster::start_with(&layout);
@@ -261,35 +263,8 @@ fn a_release_ends_the_wait_of_the_clocks_for_a_rebooted_node_without_replicas() 
                 .is_some_and(|it| !matches!(it.role(), Role::Held | Role::CatchingUp))
         });
     }
-    // On the line that they last served, they would need nobody's disk.
-    let mut file = cluster.fleet.cluster().clone();
-    file.settings.time_offset_s = 1;
-    file.save().unwrap();
-    cluster.fleet.reload().unwrap();
+    crate::masters::step_sources(&cluster, meridian_time::Span::from_secs(1));
     cluster.fleet.start("node3").unwrap();
-    eventually("the clocks wait", || {
-        let survey = surveyor.survey();
-        survey.nodes.iter().flatten().filter(|it| it.clock_waits_for == [2]).count() == 3
-    });
-    let advice = surveyor.survey().waits().unwrap();
-    assert!(advice.contains("clocks wait for node2") && advice.contains("node3 was"), "{advice}");
-    cluster.run("release").fails(1, "node3 will trust");
-    cluster.run("release --accept-data-loss").succeeds();
     cluster.pay(1, &[(1, -10), (2, 10)]);
-}
-
-/// Nothing waits yet, so the command must be taken for the sake of the next restart.
-#[test]
-fn silent_nodes_that_were_drained_can_be_written_off_while_all_is_served() {
-    let mut layout = LocalLayout { nodes: 5, ..small() };
-    layout.shape.shards = 1;
-    let mut cluster = Cluster::start_with(&layout);
-    cluster.open(2, 100);
-    cluster.fleet.wait_for(Goal::Whole).unwrap();
-    ["node3", "node4"].into_iter().for_each(|name| cluster.fleet.kill(name).unwrap());
-    let write_off = "release --write-off node3,node4 --accept-data-loss";
-    cluster.run(write_off).fails(1, "no such group");
-    cluster.run("drain node3 node4 --no-wait").succeeds();
-    cluster.run(write_off).succeeds();
-    cluster.pay(1, &[(1, -10), (2, 10)]);
+    cluster.run("now --node node3 --timeout 2m").succeeds();
 }

@@ -307,6 +307,11 @@ impl Master {
         self.faults.queue + self.faults.slow
     }
 
+    /// For a driver whose askers each have their own key: that of the next datagram, and of its answer.
+    pub fn expect_key(&mut self, key: Option<Key>) {
+        self.options.key = key;
+    }
+
     pub fn key(&self) -> Option<&Key> {
         self.options.key.as_ref()
     }

@@ -1,4 +1,4 @@
-//! The symmetric key that masters and their clients share.
+//! The symmetric key that a master shares with one asker.
 
 use std::fmt;
 
@@ -24,6 +24,12 @@ impl Key {
 
     pub fn also_accepting(self, other: Self) -> Self {
         Self { other: Some(other.into()), ..self }
+    }
+
+    /// The id of the key that a datagram claims to be signed with.
+    pub fn id_in(datagram: &[u8]) -> u32 {
+        let trailer = datagram.last_chunk::<TRAILER_LEN>();
+        trailer.and_then(|it| it.first_chunk()).map_or(0, |&id| u32::from_be_bytes(id))
     }
 
     pub(crate) fn sign(&self, header: &[u8]) -> [u8; TRAILER_LEN] {

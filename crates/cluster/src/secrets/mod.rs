@@ -6,13 +6,15 @@
 //! | `ca.key` | whoever adds nodes, or acts while most nodes are away |
 //! | `<node>.crt`, `<node>.key` | that node |
 //! | `<role>.token` | clients of that role; nodes too, if the cluster file lists no tokens |
-//! | `ntp.key` | nodes, masters and the reference |
+//! | `ntp.key` | whoever adds nodes or masters |
+//! | `<name>.ntp` | that node, master or reference |
 //!
 //! No type here prints a secret: their `Debug` is redacted and errors name only the file.
 
 mod api_verifier;
 mod authority;
 mod signing;
+mod time_keys;
 mod tls;
 mod tokens;
 
@@ -28,6 +30,7 @@ use crate::{ClusterFile, Error, Result};
 pub use api_verifier::ApiVerifier;
 pub use authority::Trust;
 pub use signing::{Signatory, Signature, Signer, Verifier};
+pub use time_keys::{NtpKey, TimeKeys, key_id};
 pub use tls::{API_SERVER_NAME, NodeKeys, PeerTls};
 pub use tokens::{Grant, Revocation, TokenHash, Wallets, epoch_of, hash_of, new_token};
 
@@ -124,13 +127,6 @@ impl Token {
     }
 }
 
-/// The AES-128-CMAC key of time packets (RFC 8573). Its file is in chrony's `keyfile` format.
-#[derive(Clone, Debug)]
-pub struct NtpKey {
-    pub id: u32,
-    pub bytes: Secret<[u8; 16]>,
-}
-
 #[derive(Clone, Debug)]
 pub struct Secrets {
     folder: PathBuf,
@@ -153,7 +149,7 @@ impl Secrets {
         for role in Role::MAIN {
             self.write(&role.file(), &format!("{}\n", random_hex::<32>()))?;
         }
-        self.write("ntp.key", &format!("1 AES128 HEX:{}\n", random_hex::<16>()))?;
+        self.generate_time_keys(cluster)?;
         self.generate_authority(cluster, "")?;
         cluster.active_nodes().try_for_each(|(id, _)| self.certify(cluster, id))
     }
@@ -197,20 +193,6 @@ impl Secrets {
                 format_args!("it is missing; put it there, or set {TOKEN_VARIABLE}"),
             )),
         }
-    }
-
-    /// The first signs. A second is only accepted, so that one can replace the other.
-    pub fn ntp_keys(&self) -> Result<Vec<NtpKey>> {
-        let parse = |text: &str| {
-            let (id, digits) = text.trim().split_once(" AES128 HEX:")?;
-            let bytes = Secret(hex::decode(digits).ok()?.try_into().ok()?);
-            Some(NtpKey { id: id.parse().ok()?, bytes })
-        };
-        let keys: Option<Vec<_>> =
-            self.read_private("ntp.key")?.trim().lines().map(parse).collect();
-        keys.filter(|it| matches!(it.len(), 1 | 2)).ok_or_else(|| {
-            self.unusable("ntp.key", "expected one or two lines of `<id> AES128 HEX:<32 digits>`")
-        })
     }
 
     fn write(&self, file: &str, text: &str) -> Result<()> {

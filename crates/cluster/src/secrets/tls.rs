@@ -128,7 +128,11 @@ impl Secrets {
     pub(crate) fn certify_once(&self, cluster: &ClusterFile, id: NodeId) -> Result<()> {
         let lock = std::fs::File::open(&self.folder).and_then(|it| it.lock().map(|()| it));
         let _lock = lock.map_err(Error::io("lock", &self.folder))?;
-        self.check_tag(&cluster.nodes[usize::from(id)]).or_else(|_| self.certify(cluster, id))
+        let node = &cluster.nodes[usize::from(id)];
+        self.check_tag(node).or_else(|_| {
+            self.issue_time_keys(cluster, &node.name)?;
+            self.certify(cluster, id)
+        })
     }
 
     /// Makes a key and a certificate for a node of the file. It needs `ca.key`.

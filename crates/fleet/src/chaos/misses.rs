@@ -15,7 +15,7 @@ pub(super) struct Round {
 
 #[derive(Debug, Default, PartialEq, Serialize)]
 pub struct Misses {
-    /// While the references made a cold start, which outlasts the deadline.
+    /// While the masters made a cold start, which outlasts the deadline.
     pub in_cold_starts: u64,
     /// The rounds during which other requests were sent that were missed.
     pub unexplained_in: Vec<String>,

@@ -17,7 +17,7 @@ use anyhow::{Context, Result, bail, ensure};
 use meridian_cluster::{Change, LOOPBACK};
 use meridian_model::NodeId;
 use meridian_timekeeper::Fault;
-use meridian_timekeeper::cluster::{ask_references, inject};
+use meridian_timekeeper::cluster::inject;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -77,14 +77,12 @@ pub fn chaos(fleet: &mut Fleet, load: Load) -> Result<ChaosReport> {
     let (mut faults, mut longest_recovery) = (BTreeMap::new(), Duration::ZERO);
     let mut rounds = vec![];
     while !traffic.remaining().is_zero() {
-        let references = ask_references(chaos.fleet.cluster())?;
-        let active = references.iter().position(|it| it.is_some_and(|(active, _)| active));
-        let round = plan::draw(&mut chaos.rng, chaos.fleet.cluster(), active);
+        let round = plan::draw(&mut chaos.rng, chaos.fleet.cluster());
         round.iter().for_each(|trouble| *faults.entry(trouble.kind()).or_default() += 1);
         let names = round.iter().map(Trouble::to_string).collect::<Vec<_>>().join(" + ");
         chaos.say(&names);
         let began = chaos.started.elapsed();
-        let may_need_cold_start = plan::may_need_cold_start(&round, chaos.fleet.cluster());
+        let may_need_cold_start = plan::may_need_cold_start(&round);
         let recovery = chaos.round(round).with_context(|| format!("in the round `{names}`"))?;
         chaos.say(&format!("  whole after {:.1} s", recovery.as_secs_f64()));
         longest_recovery = longest_recovery.max(recovery);
@@ -179,6 +177,13 @@ impl Chaos<'_> {
             Trouble::Partition { from, to, one_way } => {
                 self.fleet.cut(&self.ids(from)?, &self.ids(to)?, !one_way)
             }
+            Trouble::Step(by) => {
+                let cluster = self.fleet.cluster();
+                cluster
+                    .masters
+                    .iter()
+                    .try_for_each(|it| inject(cluster, &it.name, Fault::Step(*by)))
+            }
             Trouble::BadClock(name, fault) | Trouble::BadMaster(name, fault) => {
                 inject(self.fleet.cluster(), name, *fault)
             }
@@ -212,9 +217,10 @@ impl Chaos<'_> {
             Trouble::Kill(name) | Trouble::Vanish(name) => self.fleet.start(name),
             Trouble::RebootBesideTheDead { dead, .. } => self.fleet.start(dead),
             Trouble::Pause(name) => self.fleet.resume(name),
+            Trouble::Step(_) => self.begin(&Trouble::Step(Default::default())),
             Trouble::ForgetTime(name) => {
                 let cluster = self.fleet.cluster();
-                std::fs::remove_file(cluster.locate(&cluster.reference(name)?.1.state_file))?;
+                std::fs::remove_file(cluster.ceiling_path(name))?;
                 self.fleet.start(name)
             }
             Trouble::Partition { from, .. } => {

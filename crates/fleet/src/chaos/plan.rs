@@ -45,7 +45,9 @@ pub enum Trouble {
     /// The one machine whose clock is wrong.
     BadClock(String, Fault),
     BadMaster(String, Fault),
-    /// A reference is killed, and comes back without its file.
+    /// The sources of all masters step by this much, and back.
+    Step(Span),
+    /// A master is killed, and comes back without its file.
     ForgetTime(String),
     DiskFull(String),
     SickDisk(String, DiskFault),
@@ -64,15 +66,14 @@ pub enum Loss {
     Corrupted(u64),
 }
 
-/// One to three troubles that happen together, each to another process. `active` is the place of
-/// the active reference, which draws most of the references' share.
-pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile, active: Option<usize>) -> Vec<Trouble> {
+/// One to three troubles that happen together, each to another process.
+pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile) -> Vec<Trouble> {
     let mut spared: Vec<_> = cluster.active_nodes().map(|(_, node)| node.name.clone()).collect();
     spared.shuffle(rng);
     let mut round: Vec<Trouble> = Vec::new();
     let wanted = *[1, 1, 2, 2, 3].choose(rng).expect("not empty");
     while let Some(victim) = spared.last().filter(|_| round.len() < wanted) {
-        let trouble = draw_one(rng, cluster, active, victim.clone());
+        let trouble = draw_one(rng, cluster, victim.clone());
         if round.iter().all(|other| trouble.goes_with(other) && other.goes_with(&trouble)) {
             round.push(trouble);
             spared.pop();
@@ -90,23 +91,15 @@ pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile, active: Option<usize>) ->
     round
 }
 
-/// Whether the round strikes more than the one reference that the time can do without.
-pub fn may_need_cold_start(round: &[Trouble], cluster: &ClusterFile) -> bool {
-    let struck =
-        round.iter().filter_map(Trouble::process).filter(|it| cluster.reference(it).is_ok());
-    round.contains(&Trouble::KillEverything) || struck.count() > 1
+/// Whether the masters may have to restart the time. They resume it after a kill, but not if that is long.
+pub fn may_need_cold_start(round: &[Trouble]) -> bool {
+    round.contains(&Trouble::KillEverything)
 }
 
-fn draw_one(
-    rng: &mut SmallRng,
-    cluster: &ClusterFile,
-    active: Option<usize>,
-    victim: String,
-) -> Trouble {
+fn draw_one(rng: &mut SmallRng, cluster: &ClusterFile, victim: String) -> Trouble {
     let master = cluster.masters.choose(rng).expect("a cluster has masters");
-    let (aimed, any) = (rng.random_bool(0.7), cluster.references.choose(rng));
-    let (active, any) = (active.filter(|_| aimed), any.expect("a local cluster has references"));
-    let reference = active.map_or(any, |place| &cluster.references[place]).name.clone();
+    let reference =
+        cluster.references.choose(rng).expect("a local cluster has references").name.clone();
     let may_lie = cluster.masters_in(master.region).take(cluster.settings.liars as usize);
     let liar = may_lie.collect::<Vec<_>>().choose(rng).map(|it| it.name.clone());
     match (rng.random_range(0..31), liar) {
@@ -129,11 +122,12 @@ fn draw_one(
         (15, _) => Trouble::LoseDisk(victim, Loss::Rewound),
         (16, _) => Trouble::LoseDisk(victim, Loss::Corrupted(rng.random())),
         (17, _) => Trouble::KillEverything,
-        (18..=19, _) => Trouble::BadClock(reference, clock_fault(rng)),
+        (18, _) => Trouble::BadClock(reference, clock_fault(rng)),
+        (19, _) => Trouble::Step(span(rng, 1e4, 1e14) * sign(rng)),
         (20, _) => match rng.random_range(0..3) {
             0 => Trouble::Kill(reference),
             1 => Trouble::Pause(reference),
-            _ => Trouble::ForgetTime(reference),
+            _ => Trouble::ForgetTime(master.name.clone()),
         },
         (23..=25, _) => bad_link(rng, cluster, victim),
         (26..=27, _) => Trouble::SickDisk(victim, DiskFault::Hang),
@@ -244,6 +238,8 @@ impl Trouble {
             | (Vanish(_), Vanish(_) | Partition { .. } | BadLink(..)) => false,
             (LoseDisk(..), Kill(_) | DiskFull(_) | LoseDisk(..) | AddNode | Drain(_)) => false,
             (BadClock(..), BadClock(..)) | (Partition { .. }, Partition { .. }) => false,
+            // A master that is down takes no order.
+            (Step(_), Step(_) | Kill(_) | ForgetTime(_) | BadClock(..)) => false,
             (AddNode | Drain(_), AddNode | Drain(_)) => false,
             _ => self.process().is_none() || self.process() != other.process(),
         }
@@ -263,7 +259,7 @@ impl Trouble {
             BadClock(name, _) | BadMaster(name, _) | LoseDisk(name, _) => Some(name),
             BadLink(name, _) | SickDisk(name, _) | Vanish(name) => Some(name),
             RebootBesideTheDead { node, .. } => Some(node),
-            Partition { .. } | KillEverything | AddNode => None,
+            Partition { .. } | Step(_) | KillEverything | AddNode => None,
         }
     }
 
@@ -281,6 +277,7 @@ impl Trouble {
             Self::BadLink(..) => "delay",
             Self::BadClock(..) => "bad-clock",
             Self::BadMaster(..) => "bad-master",
+            Self::Step(_) => "sources-step",
             Self::ForgetTime(_) => "lost-time-file",
             Self::SickDisk(_, DiskFault::Hang) => "hung-disk",
             Self::SickDisk(..) => "slow-disk",
@@ -304,6 +301,7 @@ impl fmt::Display for Trouble {
                 write!(f, " {name} {fault:?}")
             }
             Self::RebootBesideTheDead { node, dead, .. } => write!(f, " {node} | {dead}"),
+            Self::Step(by) => write!(f, " {by}"),
             Self::BadLink(name, fault) => write!(f, " {name} {fault:?}"),
             Self::SickDisk(name, DiskFault::Slow(by)) => write!(f, " {name} {by:?}"),
             _ => self.process().map_or(Ok(()), |name| write!(f, " {name}")),
@@ -328,7 +326,7 @@ mod tests {
         let large = small.with(&Change { add, ..Change::default() }).unwrap();
         let (mut rng, mut kinds) = (SmallRng::seed_from_u64(1), BTreeSet::new());
         for cluster in [&small, &large].into_iter().cycle().take(5_000) {
-            let round = draw(&mut rng, cluster, Some(1));
+            let round = draw(&mut rng, cluster);
             let count = |of: &[&str]| round.iter().filter(|it| of.contains(&it.kind())).count();
             let lost = count(&["empty-disk", "old-disk", "corrupt-file"]);
             assert!(lost <= 1 && count(&["bad-clock"]) <= 1, "{round:?}");
@@ -345,6 +343,6 @@ mod tests {
                 kinds.insert(trouble.kind());
             }
         }
-        assert_eq!(kinds.len(), 21, "{kinds:?}");
+        assert_eq!(kinds.len(), 22, "{kinds:?}");
     }
 }

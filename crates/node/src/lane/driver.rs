@@ -67,7 +67,7 @@ impl Work for Driver {
             counter: clock.counter,
             interval: clock.interval,
             cover: clock.cover,
-            checked_at: clock.run.checked_at,
+            checked_at: clock.checked_at,
             load,
         };
         let requests =

@@ -105,13 +105,10 @@ fn clock(page: &mut Page, node: &Node) {
     page.gauge("clock_liars_tolerated", "How many masters may lie without harm.", clock.liars);
     page.family("meridian_clock_resyncs_total", "counter", "Times the clock dropped its samples.")
         .sample("", clock.resyncs);
-    page.family("meridian_clock_steps_total", "counter", "Times the agreed time left its line.")
-        .sample("", clock.steps);
-    let last_step = seconds(clock.last_step.unwrap_or_default());
     page.gauge(
-        "clock_last_step_seconds",
-        "How far the clock last stepped; back if negative.",
-        last_step,
+        "clock_offset_seconds",
+        "How far timestamps are ahead of the time sources, after a step that the masters have yet to absorb.",
+        seconds(clock.offset),
     );
     let behind = seconds(node.clock_behind().unwrap_or_default());
     page.gauge("clock_wait_seconds", "How far the clock is below a time that was used.", behind);
@@ -129,6 +126,14 @@ fn clock(page: &mut Page, node: &Node) {
     );
     for (label, offset) in masters().filter_map(|(label, source)| Some((label, source.offset?))) {
         page.sample(&label, seconds(offset));
+    }
+    page.family(
+        "meridian_master_booked_seconds",
+        "gauge",
+        "The offset that the master has booked.",
+    );
+    for (label, booked) in masters().filter_map(|(label, source)| Some((label, source.booked?))) {
+        page.sample(&label, seconds(booked));
     }
     page.family(
         "meridian_master_error_bound_seconds",

@@ -10,7 +10,7 @@ use meridian_api::pb;
 use meridian_engine::{CopyProgress, Damage, Disk as _, GroupStatus, Limits, Role, Sickness};
 use meridian_model::limits::STATUS_GAP;
 use meridian_model::{Failure, GroupId, NodeId, Refusal, Reply, Request};
-use meridian_time::{ClockRefusal, Interval, Span};
+use meridian_time::{ClockRefusal, Interval, Span, Timestamp};
 use meridian_timekeeper::generation;
 use meridian_timekeeper::{Diagnostics, SourceDiagnostics};
 
@@ -107,10 +107,6 @@ impl Survey {
         self.lanes().filter_map(|lane| lane.status.sickness).max_by_key(|it| it.by)
     }
 
-    pub fn mark_id(&self) -> u32 {
-        self.lanes().next().map_or(0, |lane| lane.status.mark_id)
-    }
-
     /// What the node's own replicas know, and what its first lane was told of the other groups.
     pub fn routes(&self) -> pb::RoutesReply {
         let mut newest = self.lanes().next().map_or(Vec::new(), |it| it.status.leaders.clone());
@@ -182,19 +178,14 @@ impl Node {
         }
         match self.clock_behind().map_err(|refusal| refusal.to_string())? {
             Span::ZERO => Ok(()),
-            by => Err(behind(by, self.cluster.load().settings.time_offset_s)),
+            by => Err(behind(by, self.lanes.proved_past().time)),
         }
     }
 
     /// How far the clock is below a time that has been used.
     pub(super) fn clock_behind(&self) -> Result<Span, ClockRefusal> {
         let proved = self.lanes.proved_past().time;
-        match self.clock.read().interval {
-            Ok(own) => Ok((proved - own.latest).max(Span::ZERO)),
-            Err(refusal) => Some(self.clock.diagnostics().pause_left)
-                .filter(|&it| it > FAR_BEHIND)
-                .ok_or(refusal),
-        }
+        Ok((proved - self.clock.read().interval?.latest).max(Span::ZERO))
     }
 
     pub(super) fn disk_health(&self, survey: &Survey) -> DiskHealth {
@@ -292,9 +283,7 @@ impl Node {
             requests_under_way: survey.requests_under_way() as u64,
             load_percent: survey.load().into(),
             sick_because: survey.sickness().map(|it| it.to_string()).unwrap_or_default(),
-            era: survey.mark_id(),
-            clock_waits_for: vec![],
-            saved_time_in_doubt: false,
+            clock_offset_nanos: clock.offset.as_nanos(),
             cpu_seconds: cpu_seconds(),
             resident_bytes: resident_bytes(),
             clock: clock.agreed.map(Into::into),
@@ -305,14 +294,14 @@ impl Node {
     }
 }
 
-/// A long wait comes with the offset that would end it. That has two seconds for what is beyond the proof.
-fn behind(by: Span, offset_s: u32) -> String {
+/// A long wait comes with the floor that would end it. That has two seconds for what is beyond the proof.
+fn behind(by: Span, proved: Timestamp) -> String {
     let refusal = ClockRefusal::Behind { by };
     if by <= FAR_BEHIND {
         return refusal.to_string();
     }
-    let needed = i64::from(offset_s) + by.as_micros() / 1_000_000 + 3;
-    format!("{refusal}; if the time is right, see the runbook on `time_offset_s = {needed}`")
+    let needed = proved.as_nanos() / 1_000_000_000 + 3;
+    format!("{refusal}; if the time is right, see the runbook on `time_floor_s = {needed}`")
 }
 
 fn master_status(source: &SourceDiagnostics, clock: &Diagnostics) -> pb::MasterStatus {
@@ -331,6 +320,7 @@ fn master_status(source: &SourceDiagnostics, clock: &Diagnostics) -> pb::MasterS
         doubted: source.doubt.is_some(),
         verdict: source.doubt.map_or_else(|| "agrees".into(), |doubt| doubt.to_string()),
         round_trip_nanos: source.round_trip.map(Span::as_nanos),
+        booked_offset_nanos: source.booked.map(Span::as_nanos),
         last_heard_nanos_ago: source.last_answer_ago.map(Span::as_nanos),
     }
 }

@@ -185,7 +185,6 @@ impl pb::admin_server::Admin for Admin {
                 }
             }
         }
-        // A replica's view shows as well as the mark's id that the command is not late.
         Ok(Response::new(pb::ReleaseReply { released }))
     }
 

@@ -5,17 +5,18 @@ use std::collections::BinaryHeap;
 use std::net::SocketAddr;
 
 use anyhow::Result;
-use meridian_clock::{Client, Oscillator};
+use meridian_clock::Oscillator;
+use meridian_clock::client::Client;
 use meridian_time::{Monotonic, Span};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::Load;
 use super::histogram::Histogram;
-use super::{Load, Truth};
 use crate::clock::socket_for;
 use crate::os::socket::StampedSocket;
-use crate::{ClockOptions, os, raw_counter};
+use crate::{ClockOptions, os, raw_counter, system_time};
 
 /// The thread reads one of its clocks, chosen at random, this often. Readings that fall due while
 /// it is busy are taken before it syncs again, so that being late cannot flatter the widths.
@@ -104,13 +105,13 @@ impl Crowd {
         Ok(Self { members, masters, timers, epoll, rng, tally: Tally::default() })
     }
 
-    pub fn run(mut self, schedule: Schedule, truth: &Truth) -> Tally {
+    pub fn run(mut self, schedule: Schedule) -> Tally {
         let mut events = [EpollEvent::empty(); TURN];
         let mut next_reading = schedule.start;
         loop {
             let now = raw_counter();
             while next_reading <= now.min(schedule.end) {
-                self.take_reading(next_reading >= schedule.warm, truth);
+                self.take_reading(next_reading >= schedule.warm);
                 next_reading += READING_PERIOD;
             }
             if now >= schedule.end {
@@ -128,16 +129,16 @@ impl Crowd {
         self.tally
     }
 
-    fn take_reading(&mut self, warm: bool, truth: &Truth) {
+    fn take_reading(&mut self, warm: bool) {
         let member = &self.members[self.rng.random_range(0..self.members.len())];
-        let raw = raw_counter();
-        let Ok(interval) = member.client.read(member.oscillator.read(raw)) else {
+        let (before, counter, after) = (system_time(), member.counter(), system_time());
+        let Ok(reading) = member.client.read(counter) else {
             self.tally.refused += u64::from(warm);
             return;
         };
-        let missed = truth
-            .at(raw)
-            .is_some_and(|now| now.latest < interval.earliest || interval.latest < now.earliest);
+        let interval = reading.interval;
+        let missed =
+            after < interval.earliest - reading.offset || interval.latest - reading.offset < before;
         self.tally.missed += u64::from(missed);
         self.tally.readings += 1;
         if warm {

@@ -11,44 +11,35 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
+use meridian_clock::client::{Client, ClientOptions, Diagnostics, SourceOptions};
 use meridian_clock::ntp::Key;
-use meridian_clock::reference;
-use meridian_clock::{
-    Client, ClientOptions, Diagnostics, Drift, Fault, Oscillator, Role, SourceOptions,
-};
+use meridian_clock::{Fault, Oscillator};
 use meridian_cluster::Address;
-use meridian_time::{ClockRefusal, Interval, Monotonic, Reminder, Run, Span, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Reminder, Span, Timestamp};
 
 use crate::FaultTarget;
 use crate::os::counter::raw_counter;
 use crate::os::socket::StampedSocket;
 use crate::os::worker::Worker;
 use crate::os::{self, freeze, precise};
-pub(crate) use latch::View;
-use latch::{Latch, SyncState};
+use latch::{Latch, View};
 
-/// A master, or any other NTP server.
-#[derive(Clone, Debug)]
+/// A master, or a master's source.
+#[derive(Clone, Debug, PartialEq)]
 pub struct TimeSource {
     pub name: String,
     pub address: Address,
     pub key: Option<Key>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ClockOptions {
     pub sources: Vec<TimeSource>,
     /// How many of them may lie.
     pub liars: usize,
     pub poll: Span,
-    pub drift: Drift,
-    pub role: Role,
-    /// See [`ClientOptions::offset`].
-    pub offset: Span,
-    /// See [`ClientOptions::has_own_masters`].
-    pub has_own_masters: bool,
-    /// See [`ClientOptions::has_following_masters`].
-    pub has_following_masters: bool,
+    /// See [`ClientOptions::has_far_regions`].
+    pub has_far_regions: bool,
 }
 
 /// One look at the clock.
@@ -56,12 +47,14 @@ pub struct ClockOptions {
 pub struct Reading {
     /// The simulated oscillator's counter, which jumps and stalls with the clock's faults.
     pub counter: Monotonic,
+    /// It holds true time plus `offset`.
     pub interval: Result<Interval, ClockRefusal>,
-    /// See [`Client::cover`].
+    /// What the ledger orders by. It holds `interval`.
     pub cover: Option<Interval>,
-    /// See [`Client::may_witness`].
-    pub may_witness: bool,
-    pub run: Run,
+    /// What the masters have booked of their sources' steps, and have yet to absorb.
+    pub offset: Span,
+    /// See [`Client::checked_at`].
+    pub checked_at: Monotonic,
 }
 
 /// Has the masters remember some counts. It is called on the clock's thread, with no lock held.
@@ -95,6 +88,14 @@ struct State {
     next_socket: Option<StampedSocket>,
 }
 
+impl Reading {
+    /// An interval around the time of the masters' sources.
+    pub fn source_time(&self) -> Result<Interval, ClockRefusal> {
+        let Interval { earliest, latest } = self.interval?;
+        Ok(Interval { earliest: earliest - self.offset, latest: latest - self.offset })
+    }
+}
+
 impl TimeSource {
     pub fn at(name: &str, address: SocketAddr, key: Option<Key>) -> Self {
         let address = Address::new(&address.ip().to_string(), address.port());
@@ -103,28 +104,8 @@ impl TimeSource {
 }
 
 impl ClockOptions {
-    /// For a clock that follows real time servers, and is not a node's.
     pub fn new(sources: Vec<TimeSource>, liars: usize, poll: Span) -> Self {
-        Self {
-            sources,
-            liars,
-            poll,
-            drift: Drift::UNDER_SERVERS,
-            role: Role::Observer,
-            offset: Span::ZERO,
-            has_own_masters: false,
-            has_following_masters: false,
-        }
-    }
-
-    /// A master's clock.
-    pub fn of_references(references: Vec<TimeSource>) -> Self {
-        let options = Self::new(references, reference::WRONG_MAX, reference::MASTER_POLL);
-        Self { role: Role::Master, ..options.under_references() }
-    }
-
-    pub fn under_references(self) -> Self {
-        Self { drift: Drift::UNDER_REFERENCES, ..self }
+        Self { sources, liars, poll, has_far_regions: false }
     }
 
     pub(crate) fn client(&self) -> io::Result<ClientOptions> {
@@ -132,8 +113,7 @@ impl ClockOptions {
         let sources = sources.map(|TimeSource { name, key, .. }| SourceOptions { name, key });
         let options = ClientOptions::new(sources.collect(), self.liars, self.poll, os::random());
         options.validate().map_err(io::Error::other)?;
-        let &Self { drift, role, offset, has_own_masters, has_following_masters, .. } = self;
-        Ok(ClientOptions { drift, role, offset, has_own_masters, has_following_masters, ..options })
+        Ok(ClientOptions { has_far_regions: self.has_far_regions, ..options })
     }
 
     pub(crate) fn resolve(&self) -> Vec<Option<SocketAddr>> {
@@ -200,11 +180,12 @@ impl Clock {
     /// Takes no lock and makes no system call. Never keep the result across a wait.
     #[inline]
     pub fn read(&self) -> Reading {
-        let View { raw, oscillator, estimate, sync_state } = self.view();
+        let View { raw, oscillator, agreed, checked_at } = self.shared.latch.view();
         let counter = oscillator.read(raw);
-        let interval = estimate.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
-        let SyncState { may_witness, run, cover, .. } = sync_state;
-        Reading { counter, interval, cover: cover.map(|it| it.project(counter)), may_witness, run }
+        let reading = agreed.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
+        let (cover, offset) =
+            (reading.ok().map(|it| it.cover), reading.map_or(Span::ZERO, |it| it.offset));
+        Reading { counter, interval: reading.map(|it| it.interval), cover, offset, checked_at }
     }
 
     /// See [`Client::hurry`].
@@ -258,11 +239,6 @@ impl Clock {
         let state = self.shared.lock();
         state.client.diagnostics(state.counter())
     }
-
-    #[inline]
-    pub(crate) fn view(&self) -> View {
-        self.shared.latch.view()
-    }
 }
 
 impl FaultTarget for Clock {
@@ -274,9 +250,9 @@ impl FaultTarget for Clock {
     /// Holding the lock throughout a freeze keeps the sync thread from seeing it stand still.
     fn inject(&self, fault: Fault) {
         let mut state = self.shared.lock();
-        let (estimate, sync_state) = (state.client.estimate(), state.sync_state());
+        let (agreed, checked_at) = (state.client.agreed(), state.client.checked_at());
         break_oscillator(&mut state.oscillator, fault, |it| {
-            self.shared.latch.publish(it, estimate, sync_state)
+            self.shared.latch.publish(it, agreed, checked_at)
         });
     }
 }
@@ -305,6 +281,7 @@ pub(crate) fn break_oscillator(it: &mut Oscillator, fault: Fault, publish: impl 
         }
         Fault::LoseReference(_)
         | Fault::Lie(_)
+        | Fault::Step(_)
         | Fault::Widen(_)
         | Fault::Queue(_)
         | Fault::Slow(_)
@@ -320,7 +297,7 @@ impl Shared {
 
     /// Having `state` proves that the lock is held, so writers take turns.
     fn publish(&self, state: &State) {
-        self.latch.publish(state.oscillator, state.client.estimate(), state.sync_state());
+        self.latch.publish(state.oscillator, state.client.agreed(), state.client.checked_at());
     }
 }
 
@@ -333,16 +310,6 @@ impl State {
         }
         self.addresses = addresses;
         Ok(())
-    }
-
-    fn sync_state(&self) -> SyncState {
-        SyncState {
-            may_witness: self.client.may_witness(),
-            run: self.client.run(),
-            cover: self.client.cover(),
-            leap: self.client.leap_warning(),
-            source_stratum: self.client.source_stratum(),
-        }
     }
 
     /// Read under the lock, so the client sees it go back only if the oscillator did.

@@ -6,7 +6,8 @@ use std::os::fd::AsFd;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use meridian_clock::{Diagnostics, reminders};
+use meridian_clock::client::{Diagnostics, Doubt};
+use meridian_clock::reminders;
 use meridian_time::{Reminder, Span};
 
 use super::{Shared, State};
@@ -27,7 +28,7 @@ pub(super) fn run(shared: &Shared, mut socket: StampedSocket, bell: &Bell) {
     while !bell.stopping() {
         let mut state = shared.lock();
         let now = state.counter();
-        if slept_from == Some(now) && state.client.estimate().is_some() {
+        if slept_from == Some(now) && state.client.agreed().is_some() {
             // The kernel's timer ran and our counter did not. It would never reach the next poll.
             state.client.resync(now);
         }
@@ -109,8 +110,14 @@ fn log_changes(before: Option<&Diagnostics>, now: &Diagnostics) {
     if now.resyncs > before.map_or(0, |before| before.resyncs) {
         tracing::warn!(resyncs = now.resyncs, "the clock was found wrong and dropped its samples");
     }
-    if let Some(by) = now.last_step.filter(|_| now.steps > before.map_or(0, |it| it.steps)) {
-        tracing::warn!(%by, "time stepped: either all sources did, or this host's counter jumped");
+    match (before.is_some_and(|before| before.offset != Span::ZERO), now.offset) {
+        (true, Span::ZERO) if now.serving => {
+            tracing::info!("the masters have absorbed their offset")
+        }
+        (_, Span::ZERO) | (true, _) => {}
+        (false, offset) => {
+            tracing::warn!(%offset, "the masters have booked a step of their sources")
+        }
     }
     match (before.is_none_or(|before| before.serving), now.serving, now.error_bound) {
         (true, false, Some(bound)) => tracing::warn!(%bound, "the clock is too unsure to serve"),
@@ -131,7 +138,7 @@ pub(super) fn resolve(shared: &Shared, bell: &Bell) {
         let (sources, heard) = (state.sources.clone(), state.client.diagnostics(state.counter()));
         drop(state);
         for (place, (source, heard)) in sources.iter().zip(heard.sources).enumerate() {
-            if heard.doubt == Some(meridian_clock::Doubt::Silent)
+            if heard.doubt == Some(Doubt::Silent)
                 && let Ok(address) = source.address.resolve()
             {
                 let mut state = shared.lock();
@@ -151,7 +158,6 @@ mod tests {
     use std::net::UdpSocket;
     use std::sync::{Arc, mpsc};
 
-    use meridian_clock::{Master, Moment};
     use meridian_time::Monotonic;
 
     use super::*;
@@ -192,18 +198,14 @@ mod tests {
         let asker = Arc::new(Asker(sender));
         clock.carry_reminders_of(Arc::<Asker>::downgrade(&asker));
 
-        let moment = Moment {
-            received: Monotonic::ZERO,
-            now: Monotonic::ZERO,
-            estimate: None,
-            line_id: None,
-            leap: meridian_clock::ntp::LEAP_NONE,
-            source_stratum: 0,
-        };
+        let local = crate::bench::LocalMasters::start(1, false).unwrap();
+        let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
         let (answer, node) = loop {
-            let mut bytes = [0; 128];
+            let mut bytes = [0; 512];
             let (length, node) = sockets[0].1.recv_from(&mut bytes).unwrap();
-            let answer = Master::new(None).answer(&bytes[..length], 0, moment).unwrap();
+            relay.send_to(&bytes[..length], local.masters[0].address()).unwrap();
+            let length = relay.recv(&mut bytes).unwrap();
+            let answer = bytes[..length].to_vec();
             if reminders::decode_answer(&answer, None).is_some() {
                 break (answer, node);
             }

@@ -1,4 +1,4 @@
-//! Stock chronyd as a client of our master and as a source for our clock, with and without a key.
+//! Stock chronyd as a client of our master and as its source, with and without a key.
 //! It runs with `-x`, so it leaves the system clock alone.
 
 use std::fs;
@@ -6,13 +6,14 @@ use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::time::SystemTime;
 
-use meridian_time::{Span, Timestamp};
+use meridian_time::Span;
 use meridian_timekeeper::bench::LocalMasters;
-use meridian_timekeeper::{Clock, ClockOptions, Fault, FaultTarget, Lie, TimeSource, raw_counter};
+use meridian_timekeeper::{
+    Clock, Fault, FaultTarget, Key, Lie, MasterServer, TimeSource, Upstream, system_time,
+};
 
-use crate::{PATIENCE, POLL, eventually, key, private_address, stays_true};
+use crate::{PATIENCE, clock_of, eventually, key, lone_master, private_address, stays_true};
 
 struct Chronyd {
     process: Child,
@@ -22,7 +23,7 @@ struct Chronyd {
 
 impl Chronyd {
     /// `None` if it is not installed, unless this is CI, which must not skip anything.
-    fn start(config: &str) -> Option<Self> {
+    fn start(config: &str, more_keys: &str) -> Option<Self> {
         let binary = ["/usr/sbin/chronyd", "/usr/bin/chronyd", "/usr/local/sbin/chronyd"];
         let Some(binary) = binary.map(PathBuf::from).into_iter().find(|path| path.exists()) else {
             assert!(std::env::var_os("CI").is_none(), "chronyd is not installed");
@@ -32,7 +33,7 @@ impl Chronyd {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().display();
         let keys = folder.path().join("keys");
-        fs::write(&keys, format!("1 AES128 HEX:{}\n", "07".repeat(16))).unwrap();
+        fs::write(&keys, format!("1 AES128 HEX:{}\n{more_keys}", "07".repeat(16))).unwrap();
         fs::set_permissions(&keys, fs::Permissions::from_mode(0o600)).unwrap();
         let address = private_address();
         let (ip, port) = (address.ip(), address.port());
@@ -69,28 +70,33 @@ impl Drop for Chronyd {
     }
 }
 
-fn following(chronyd: &Chronyd, keyed: bool) -> Clock {
-    let source = TimeSource::at("chronyd", chronyd.address, keyed.then(key));
-    Clock::start(ClockOptions::new(vec![source], 0, POLL)).unwrap()
+/// A master that follows it, and a clock of that master.
+fn following(chronyd: &Chronyd, key: Option<Key>) -> (MasterServer, Clock, tempfile::TempDir) {
+    let upstream = Upstream::Ntp(TimeSource::at("chronyd", chronyd.address, key));
+    let folder = tempfile::tempdir().unwrap();
+    let master = lone_master(private_address(), Default::default(), folder.path(), upstream);
+    let clock = clock_of(master.address(), None);
+    (master, clock, folder)
 }
 
 /// The master is an hour off, so that time which reaches our clock can only have come through chronyd.
 fn chronyd_follows_our_master(keyed: bool) {
     let hour = Span::from_secs(3_600);
-    let local = LocalMasters::start(1, keyed.then(key)).unwrap();
+    let local = LocalMasters::start(1, keyed).unwrap();
     local.masters[0].inject(Fault::Lie(Lie::Offset(hour)));
     let port = local.masters[0].address().port();
-    let key = if keyed { "key 1" } else { "" };
-    let config = format!("server 127.0.0.1 port {port} minpoll -4 maxpoll -4 {key}\n");
-    let Some(chronyd) = Chronyd::start(&config) else { return };
+    let option = if keyed { "key 9" } else { "" };
+    let config = format!("server 127.0.0.1 port {port} minpoll -4 maxpoll -4 {option}\n");
+    let keys = String::from_iter(local.keys.0.iter().map(|it| it.for_asker(9).line()));
+    let Some(chronyd) = Chronyd::start(&config, &keys) else { return };
     eventually("chronyd selects our master", || {
-        chronyd.tracking() == Some(("127.0.0.1".into(), 2))
+        chronyd.tracking().is_some_and(|(address, stratum)| address == "127.0.0.1" && stratum > 1)
     });
 
-    let clock = following(&chronyd, keyed);
+    let (_master, clock, _folder) = following(&chronyd, keyed.then(key));
     eventually("chronyd passes on our master's time", || {
-        let before = local.line.time_at(raw_counter()) + hour;
-        clock.read().interval.is_ok_and(|now| now.contains(before))
+        let before = system_time() + hour;
+        clock.read().source_time().is_ok_and(|now| now.contains(before))
     });
     assert_eq!(local.masters[0].dropped().total(), 0);
 }
@@ -106,30 +112,21 @@ fn chronyd_follows_our_master_without_a_key() {
 }
 
 #[test]
-fn our_clock_follows_chronyd() {
-    let Some(chronyd) = Chronyd::start("local stratum 1\n") else { return };
-    let system_time = || Timestamp::ZERO + SystemTime::UNIX_EPOCH.elapsed().unwrap().into();
+fn our_master_follows_chronyd() {
+    let Some(chronyd) = Chronyd::start("local stratum 1\n", "") else { return };
     for keyed in [false, true] {
-        let clock = following(&chronyd, keyed);
-        for _ in 0..200 {
-            let before = system_time();
-            let now = clock.wait_until_serving(PATIENCE).unwrap();
-            assert!(now.earliest <= system_time() && before <= now.latest, "{now:?}");
-            std::thread::sleep(std::time::Duration::from_millis(1));
-        }
+        let (_master, clock, _folder) = following(&chronyd, keyed.then(key));
+        clock.wait_until_serving(PATIENCE).unwrap();
+        stays_true(&clock, std::time::Duration::from_millis(1_200));
     }
 }
 
 #[test]
-fn an_unsynchronised_chronyd_is_not_followed() {
-    let Some(chronyd) = Chronyd::start("") else {
-        return;
-    };
-    let local = LocalMasters::start(1, None).unwrap();
-    let mut options = local.clock_options(POLL);
-    options.sources.push(TimeSource::at("chronyd", chronyd.address, None));
-    let clock = Clock::start(options).unwrap();
-    let doubt = || clock.diagnostics().sources[1].doubt;
-    eventually("chronyd says so", || doubt() == Some(meridian_timekeeper::Doubt::Unsynchronised));
-    stays_true(&clock, &local.line, std::time::Duration::from_millis(100));
+fn a_chronyd_that_is_unsynchronised_or_has_another_key_is_not_followed() {
+    for (config, key) in [("", None), ("local stratum 1\n", Some(Key::new(1, [8; 16])))] {
+        let Some(chronyd) = Chronyd::start(config, "") else { return };
+        let (master, clock, _folder) = following(&chronyd, key);
+        assert!(clock.wait_until_serving(std::time::Duration::from_secs(3)).is_err());
+        assert!(!master.status().has_source);
+    }
 }

@@ -8,11 +8,12 @@ use meridian_cluster::Address;
 use meridian_time::{ClockRefusal, Span};
 use meridian_timekeeper::bench::LocalMasters;
 use meridian_timekeeper::{
-    Clock, ClockOptions, Doubt, Fault, FaultTarget, Key, MasterOptions, MasterServer, Reference,
-    TimeSource,
+    Clock, Doubt, Fault, FaultTarget, Key, TimeSource, Upstream, system_time,
 };
 
-use crate::{PATIENCE, POLL, checked, eventually, key, masters_and_clock, stays_true};
+use crate::{
+    PATIENCE, POLL, checked, clock_of, eventually, lone_master, masters_and_clock, stays_true,
+};
 
 const WHILE: Duration = Duration::from_millis(300);
 
@@ -31,14 +32,14 @@ fn the_clock_stays_true_through_two_liars_an_unlocked_master_a_queue_and_drift()
         [("lie", "4ms"), ("lie-narrow", "60us"), ("lie-slide", "5000ppm"), ("lie-split", "2ms")]
     {
         local.masters[..2].iter().for_each(|master| master.inject(fault(kind, amount)));
-        stays_true(&clock, &local.line, WHILE);
+        stays_true(&clock, WHILE);
     }
     assert_eq!(clock.diagnostics().resyncs, 0);
 }
 
 #[test]
 fn a_request_that_queues_at_the_master_is_stamped_when_it_arrived() {
-    let local = LocalMasters::start(1, None).unwrap();
+    let local = LocalMasters::start(1, false).unwrap();
     local.masters[0].inject(fault("queue", "200ms"));
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
@@ -61,27 +62,27 @@ fn a_request_that_queues_at_the_master_is_stamped_when_it_arrived() {
 
 #[test]
 fn the_clock_finds_a_jump_by_itself_and_recovers() {
-    let (local, clock) = masters_and_clock();
+    let (_local, clock) = masters_and_clock();
     for amount in ["3s", "-3s", "100ms", "-1h"] {
         let resyncs = clock.diagnostics().resyncs;
         clock.inject(fault("jump", amount));
         eventually("the jump is noticed", || clock.diagnostics().resyncs > resyncs);
-        stays_true(&clock, &local.line, Duration::from_millis(50));
+        stays_true(&clock, Duration::from_millis(50));
     }
 }
 
 #[test]
 fn a_jump_is_not_announced_to_the_clock() {
-    let (LocalMasters { masters, line, .. }, clock) = masters_and_clock();
+    let (LocalMasters { masters, .. }, clock) = masters_and_clock();
     drop(masters);
     std::thread::sleep(WHILE);
     clock.inject(fault("jump", "3s"));
-    assert!(matches!(checked(&clock, &line), Some((_, false))), "wrong, and unaware of it");
+    assert!(matches!(checked(&clock), Some((_, false))), "wrong, and unaware of it");
 }
 
 #[test]
 fn the_clock_refuses_through_a_stall_and_recovers_after_it() {
-    let (local, clock) = masters_and_clock();
+    let (_local, clock) = masters_and_clock();
     clock.inject(fault("stall", "1h"));
     let stalled = clock.read().counter;
     eventually("the stall is noticed", || clock.read().interval.is_err());
@@ -89,7 +90,7 @@ fn the_clock_refuses_through_a_stall_and_recovers_after_it() {
     assert_eq!(clock.read().interval, Err(ClockRefusal::Unsynchronised));
     assert_eq!(clock.read().counter, stalled);
     clock.inject(Fault::Heal);
-    stays_true(&clock, &local.line, WHILE);
+    stays_true(&clock, WHILE);
 }
 
 #[test]
@@ -100,20 +101,20 @@ fn a_wait_ends_only_when_the_time_has_truly_passed() {
     for _ in 0..50 {
         let stamp = clock.wait_until_serving(PATIENCE).unwrap().latest;
         if clock.wait_until_past(stamp).is_ok() {
-            assert!(local.line.time_at(meridian_timekeeper::raw_counter()) > stamp);
+            assert!(system_time() > stamp);
         }
     }
 }
 
 #[test]
 fn a_wrong_key_or_an_unknown_name_is_a_silent_master() {
-    let local = LocalMasters::start(5, Some(key())).unwrap();
+    let local = LocalMasters::start(5, true).unwrap();
     let mut options = local.clock_options(POLL);
     options.sources[0].key = Some(Key::new(1, [8; 16]));
     options.sources[1].address = Address::new("nowhere.invalid", 123);
     options.sources[2].address.host = "localhost".into();
     let clock = Clock::start(options).unwrap();
-    stays_true(&clock, &local.line, WHILE);
+    stays_true(&clock, WHILE);
     let sources = clock.diagnostics().sources;
     assert_eq!([sources[0].doubt, sources[1].doubt], [Some(Doubt::Silent); 2]);
     eventually("the master counts the requests", || local.masters[0].dropped().wrong_key > 0);
@@ -122,24 +123,24 @@ fn a_wrong_key_or_an_unknown_name_is_a_silent_master() {
 /// The test sits between a clock and its only master, and adds junk in both directions.
 #[test]
 fn junk_on_the_wire_is_counted_and_changes_nothing() {
-    let local = LocalMasters::start(1, Some(key())).unwrap();
+    let local = LocalMasters::start(1, true).unwrap();
     let master = &local.masters[0];
     let [front, back, stranger] = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
     front.set_read_timeout(Some(PATIENCE)).unwrap();
     back.set_read_timeout(Some(PATIENCE)).unwrap();
     back.connect(master.address()).unwrap();
-    let source = TimeSource::at("proxy", front.local_addr().unwrap(), Some(key()));
-    let clock = Clock::start(ClockOptions::new(vec![source], 0, POLL)).unwrap();
+    let clock = clock_of(front.local_addr().unwrap(), local.keys.with_id(9));
 
     eventually("every kind is counted at both ends", || {
-        let (mut request, mut answer) = ([0; 68], [0; 68]);
-        let (_, client) = front.recv_from(&mut request).unwrap();
-        back.send(&request).unwrap();
-        back.recv(&mut answer).unwrap();
-        let mut forged = answer;
+        let (mut request, mut answer) = ([0; 512], [0; 512]);
+        let (length, client) = front.recv_from(&mut request).unwrap();
+        back.send(&request[..length]).unwrap();
+        let length = back.recv(&mut answer).unwrap();
+        let answer = answer[..length].to_vec();
+        let mut forged = answer.clone();
         forged[35] ^= 1;
         forged[43] ^= 1;
-        for junk in [&[][..], &answer[..20], &[0xaa; 9_000], &forged, &answer[..48]] {
+        for junk in [&[][..], &answer[..20], &[0xaa; 9_000], &forged, &answer[..length - 20]] {
             front.send_to(junk, client).unwrap();
             back.send(junk).unwrap();
         }
@@ -148,7 +149,7 @@ fn junk_on_the_wire_is_counted_and_changes_nothing() {
         front.send_to(&answer, client).unwrap();
         front.send_to(&answer, client).unwrap();
 
-        let reading = checked(&clock, &local.line);
+        let reading = checked(&clock);
         assert!(reading.is_none_or(|(_, true_time)| true_time));
         let (ours, its) = (clock.diagnostics().dropped, master.dropped());
         let counts = [ours, its].map(|it| [it.short, it.malformed, it.wrong_key, it.unsolicited]);
@@ -158,24 +159,17 @@ fn junk_on_the_wire_is_counted_and_changes_nothing() {
             && counts.as_flattened().iter().all(|count| *count >= 10)
             && ours.replayed >= 10
     });
-    stays_true(&clock, &local.line, Duration::ZERO);
+    stays_true(&clock, Duration::ZERO);
     assert_eq!(clock.diagnostics().resyncs, 0);
 }
 
 /// Debian gives a host's own name the address 127.0.1.1, while answers leave from 127.0.0.1.
 #[test]
 fn a_master_that_listens_everywhere_answers_from_the_address_that_was_asked() {
-    let local = LocalMasters::start(0, Some(key())).unwrap();
-    let source = |it: &Reference| TimeSource::at("reference", it.address(), Some(key()));
-    let references = local.references.iter().map(source).collect();
-    let options = MasterOptions {
-        listen: ([0, 0, 0, 0], 0).into(),
-        key: Some(key()),
-        upstream: meridian_timekeeper::Upstream::References(references),
-    };
-    let master = MasterServer::start(options).unwrap();
-    let asked = ([127, 0, 1, 1], master.address().port()).into();
-    let sources = vec![TimeSource::at("master", asked, Some(key()))];
-    let clock = Clock::start(ClockOptions::new(sources, 0, POLL)).unwrap();
-    stays_true(&clock, &local.line, Duration::ZERO);
+    let (local, folder) = (LocalMasters::start(1, true).unwrap(), tempfile::tempdir().unwrap());
+    let (keys, key) = (local.keys.clone(), local.keys.with_id(9));
+    let upstream =
+        Upstream::Ntp(TimeSource::at("reference", local.reference.address(), key.clone()));
+    let master = lone_master(([0, 0, 0, 0], 0).into(), keys, folder.path(), upstream);
+    stays_true(&clock_of(([127, 0, 1, 1], master.address().port()).into(), key), Duration::ZERO);
 }

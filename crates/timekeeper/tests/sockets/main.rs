@@ -6,11 +6,15 @@ mod outages;
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::{SocketAddr, UdpSocket};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use meridian_time::{Interval, Span};
+use meridian_time::{Interval, Span, Timestamp};
 use meridian_timekeeper::bench::LocalMasters;
-use meridian_timekeeper::{Clock, Key, Line, raw_counter};
+use meridian_timekeeper::{
+    Clock, Key, MasterFiles, MasterOptions, MasterServer, ServerKeys, TimeSource, Upstream,
+    system_time,
+};
 
 const POLL: Span = Span::from_millis(20);
 /// Only a broken system takes this long, however loaded the machine is.
@@ -33,7 +37,7 @@ fn private_address() -> SocketAddr {
 }
 
 fn masters_and_clock() -> (LocalMasters, Clock) {
-    let local = LocalMasters::start(5, Some(key())).unwrap();
+    let local = LocalMasters::start(5, true).unwrap();
     let clock = Clock::start(local.clock_options(POLL)).unwrap();
     clock.wait_until_serving(PATIENCE).unwrap();
     (local, clock)
@@ -48,18 +52,18 @@ fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 /// A reading, unless refused, and whether it held true time at some moment while it was taken.
-fn checked(clock: &Clock, line: &Line) -> Option<(Interval, bool)> {
-    let before = line.time_at(raw_counter());
-    let interval = clock.read().interval.ok()?;
-    let after = line.time_at(raw_counter());
+fn checked(clock: &Clock) -> Option<(Interval, bool)> {
+    let before = system_time();
+    let interval = clock.read().source_time().ok()?;
+    let after = system_time();
     Some((interval, interval.earliest <= after && before <= interval.latest))
 }
 
 /// Reads for `length`, and panics at any reading that misses true time.
-fn stays_true(clock: &Clock, line: &Line, length: Duration) {
+fn stays_true(clock: &Clock, length: Duration) {
     let (began, mut served) = (Instant::now(), 0);
     eventually("readings are served", || {
-        if let Some((interval, true_time)) = checked(clock, line) {
+        if let Some((interval, true_time)) = checked(clock) {
             assert!(true_time, "{interval:?} missed true time: {:#?}", clock.diagnostics());
             served += 1;
         }
@@ -67,24 +71,20 @@ fn stays_true(clock: &Clock, line: &Line, length: Duration) {
     });
 }
 
-#[test]
-fn a_master_is_one_stratum_below_the_server_that_it_follows() {
-    use meridian_clock::ntp::Packet;
-    use meridian_timekeeper::{MasterOptions, MasterServer, Upstream};
+/// A master that has no peer, with its files in `folder`.
+fn lone_master(
+    listen: SocketAddr,
+    keys: ServerKeys,
+    folder: &Path,
+    upstream: Upstream,
+) -> MasterServer {
+    let [ceiling, counts, epoch] = ["ceiling", "counts", "epoch"].map(|it| folder.join(it));
+    let masters = vec![(0, TimeSource::at("master", private_address(), None))];
+    let options = MasterOptions { masters, me: 0, liars: 0, upstream, floor: Timestamp::ZERO };
+    MasterServer::start(listen, keys, &MasterFiles { ceiling, counts, epoch }, options).unwrap()
+}
 
-    let follow = |server: SocketAddr| {
-        let source = meridian_cluster::Source::Ntp(server.to_string().parse().unwrap());
-        let (listen, upstream) = (private_address(), Upstream::Real(source));
-        MasterServer::start(MasterOptions { listen, key: None, upstream }).unwrap()
-    };
-    let local = LocalMasters::start(1, None).unwrap();
-    let second = follow(local.masters[0].address());
-    let third = follow(second.address());
-    let (asker, mut bytes) = (UdpSocket::bind("127.0.0.1:0").unwrap(), [0; 128]);
-    asker.set_read_timeout(Some(PATIENCE)).unwrap();
-    eventually("it answers with stratum 3", || {
-        asker.send_to(&Packet::request(1).encode(None), third.address()).unwrap();
-        let length = asker.recv(&mut bytes).unwrap();
-        Packet::decode(&bytes[..length], None).unwrap().stratum == 3
-    });
+fn clock_of(master: SocketAddr, key: Option<Key>) -> Clock {
+    let sources = vec![TimeSource::at("master", master, key)];
+    Clock::start(meridian_timekeeper::ClockOptions::new(sources, 0, POLL)).unwrap()
 }

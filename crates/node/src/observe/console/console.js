@@ -234,6 +234,9 @@ function announce(text, colour) {
   Object.assign(document.getElementById("verdict"), { textContent: text, className: `pill ${colour}` });
 }
 
+/** The largest offset that the masters have booked, in microseconds, or 0 if all are under a millisecond. */
+const offsetOf = (clocks) => clocks.map((clock) => clock.offset_us).reduce((most, it) => (Math.abs(it) > Math.max(1e3, Math.abs(most)) ? it : most), 0);
+
 /** What to do about the most urgent trouble. The quoted titles are the runbook's. */
 function nextStep(nodes, clocks, stopped, backup) {
   // A doubt that all of a region's masters share has a common cause, and to stop them would not help.
@@ -248,6 +251,7 @@ function nextStep(nodes, clocks, stopped, backup) {
     [allDoubted, ...checkSources],
     [nodes.some((node) => node.space?.is_short), "free disk space or add nodes", "A disk is filling"],
     [clocks.some((clock) => clock.masters.some((master) => master.doubt)), "mend or stop the doubted masters", "A master is doubted"],
+    [offsetOf(clocks), "check the time sources", "The time sources have stepped"],
     [nodes.some((node) => node.cut_from?.length), "check the network between the two nodes", "A link is cut"],
     [nodes.some((node) => node.sick), "check the sick node's network and CPU", "A node is sick"],
   ];
@@ -261,6 +265,7 @@ function drawVerdict({ nodes, clocks, epoch, served_by, backup }, groups) {
   const stopped = shardsThatAre(groups, "stopped");
   const cuts = [...new Set(nodes.flatMap((node) => (node.cut_from ?? []).map((peer) => [node.name, peer].sort().join(" and "))))];
   const backupTroubles = backup?.trouble ? ["the backup fails"] : backup?.behind_us > 300e6 ? ["the backup is over 5 minutes behind"] : [];
+  const offset = offsetOf(clocks);
   const troubles = [
     ...some(stopped, "shard", "unable to commit"),
     ...some(nodes.filter((node) => node.trouble).length, "node", "not serving"),
@@ -271,6 +276,7 @@ function drawVerdict({ nodes, clocks, epoch, served_by, backup }, groups) {
     ...some(shardsThatAre(groups, "degraded"), "shard", "degraded"),
     ...some(clocks.flatMap((clock) => clock.masters).filter((master) => master.doubt).length, "master", "doubted"),
     ...some(cuts.length, "link", `cut, ${cuts.length > 1 ? "such as " : ""}between ${cuts[0]}`),
+    ...(offset ? [`timestamps are ${time(Math.abs(offset))} ${offset > 0 ? "ahead of" : "behind"} the time sources`] : []),
     ...backupTroubles,
   ];
   announce(troubles.join(" · ") || "All is well", stopped ? "bad" : troubles.length ? "warn" : "good");

@@ -188,6 +188,7 @@ fn clock_view(region: u32, status: &pb::NodeStatus) -> Value {
     json!({
         "region": region,
         "seen_by": status.name,
+        "offset_us": status.clock_offset_nanos as f64 / 1e3,
         "agreed_us": ends(status.clock),
         "masters": masters.collect::<Vec<_>>(),
     })

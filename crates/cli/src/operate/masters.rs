@@ -1,0 +1,72 @@
+//! What `status`, `clock`, `drain` and `replace` say of the time masters.
+
+use meridian_cluster::{ClusterFile, Master};
+use meridian_time::Span;
+use meridian_timekeeper::{MasterStatus, Quorums, Stage};
+
+pub fn serves(answer: Option<&MasterStatus>) -> bool {
+    answer.is_some_and(|it| it.stage == Stage::Serving)
+}
+
+pub fn state(cluster: &ClusterFile, answer: Option<&MasterStatus>) -> String {
+    match answer {
+        None => "does not answer".into(),
+        Some(it) if cluster.has_time_sources() && !it.has_source => {
+            format!("{}, and does not hear its source", it.stage)
+        }
+        Some(it) if it.offset != Span::ZERO && !it.is_absorbing && serves(answer) => {
+            "serves, and keeps its offset until all masters have seen the step".into()
+        }
+        Some(it) => it.stage.to_string(),
+    }
+}
+
+/// The regions whose nodes have no time, or will have none once their samples have run out.
+pub fn lack_of_quorum(cluster: &ClusterFile, serves: impl Fn(&str) -> bool) -> Option<String> {
+    let lacking = (0..cluster.regions as u16).filter_map(|region| {
+        let asked = Vec::from_iter(cluster.masters_to_ask(region).map(|it| it.name.as_str()));
+        let (serving, missing): (Vec<&str>, Vec<_>) =
+            asked.iter().partition(|it| serves(it));
+        let quorum = Quorums::new(asked.len(), cluster.settings.liars as usize).time;
+        (serving.len() < quorum).then(|| {
+            format!(
+                "Only {} masters of region {region} serve, and its nodes need {quorum}. See why not {}, and \
+                 the runbook under \"Masters wait\".",
+                serving.len(),
+                missing.join(", ")
+            )
+        })
+    });
+    lacking.reduce(|all, next| all + "\n" + &next)
+}
+
+/// A sentence, unless there is none.
+pub fn describe_offset(offset: Span) -> Option<String> {
+    let (by, side) = (offset.abs(), if offset > Span::ZERO { "ahead of" } else { "behind" });
+    (offset != Span::ZERO).then(|| {
+        format!(
+            "Timestamps are {by} {side} the time sources. The masters have booked that as an offset, and \
+             absorb it by 0.1 ms a second."
+        )
+    })
+}
+
+/// The masters whose machines have no active node left but had one of `retired`, which an operator may take for unused.
+pub fn left_behind<'a>(cluster: &'a ClusterFile, retired: &[String]) -> Vec<&'a Master> {
+    let is_left = |master: &&Master| {
+        let nodes = || cluster.nodes.iter().filter(|it| it.machine == master.machine);
+        nodes().any(|it| retired.contains(&it.name)) && nodes().all(|it| it.retired.is_some())
+    };
+    cluster.masters.iter().filter(is_left).collect()
+}
+
+pub fn warn_of(left: &[&Master]) -> Option<String> {
+    let names = Vec::from_iter(left.iter().map(|it| format!("{} on {}", it.name, it.machine)));
+    (!left.is_empty()).then(|| {
+        format!(
+            "Keep these machines on, although their nodes are retired, since the cluster needs their time masters: \
+             {}. To move those, see \"Changing the masters\" in docs/deploy.md.",
+            names.join(", ")
+        )
+    })
+}
