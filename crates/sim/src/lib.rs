@@ -9,7 +9,7 @@
 //!   daemon's threads, links and streams and the real client, and their work takes time.
 //! - `disk`: a file system for the real store, and the log and books in memory that are its model.
 //! - `run`: one seed's clients, faults, operator and calm, many seeds in parallel, and `bench`'s loads.
-//! - `timekeeping`: a second world for some seeds, of references, masters and clocks alone.
+//! - `timekeeping`: a second world for some seeds, of masters and clocks alone.
 //! - `oracle`: the promises as checks.
 //!
 //! Known gaps: the store's threads, sockets, TLS, HTTP/2 and the limits on callers are not here.

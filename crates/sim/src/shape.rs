@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::str::FromStr;
 
-use meridian_clock::reference;
+use meridian_clock::planted::Mistake;
 use meridian_cluster::{ClusterFile, LOOPBACK, Node, Settings};
 use meridian_engine::{Limits, Load};
 use meridian_model::CommitWait;
@@ -21,14 +21,8 @@ pub enum Safeguard {
     MarkLog,
     /// A running node checks its host's generation before each turn puts anything out.
     RestoreCheck,
-    LiarFilter,
-    /// A clock refuses for a while after its sources step, and begins a new run.
-    StepPause,
-    Reference(reference::Safeguard),
-    /// Masters outvote one reference.
-    ReferenceVote,
-    /// Clocks allow for the references' drift as well as their own.
-    DriftMargin,
+    /// The one that this mistake takes out of the masters or the clocks.
+    Clock(Mistake),
 }
 
 impl Safeguard {
@@ -39,8 +33,8 @@ impl Safeguard {
         ("fresh-reading", Self::Engine(meridian_engine::Safeguard::FreshReading)),
         ("lease", Self::Engine(meridian_engine::Safeguard::Lease)),
         ("read-round", Self::Engine(meridian_engine::Safeguard::ReadRound)),
-        ("liar-filter", Self::LiarFilter),
-        ("step-pause", Self::StepPause),
+        ("liar-filter", Self::Clock(Mistake::NoLiarFilter)),
+        ("slewing", Self::Clock(Mistake::FollowsSteps)),
         ("floor", Self::Engine(meridian_engine::Safeguard::Floor)),
         ("cover", Self::Engine(meridian_engine::Safeguard::Cover)),
         ("rejoin", Self::Engine(meridian_engine::Safeguard::Rejoin)),
@@ -64,24 +58,23 @@ impl Safeguard {
         ("run-before-manifest", Self::Store(StoreSafeguard::RunBeforeManifest)),
         ("checksums", Self::Store(StoreSafeguard::Checksums)),
     ];
-    /// Those that only the references' world can miss.
-    pub const OF_REFERENCES: [(&str, Self); 9] = [
-        ("reference-vote", Self::ReferenceVote),
-        ("drift-margin", Self::DriftMargin),
-        ("pledge", Self::Reference(reference::Safeguard::Pledge)),
-        ("takeover-doubt", Self::Reference(reference::Safeguard::TakeoverDoubt)),
-        ("standby-check", Self::Reference(reference::Safeguard::StandbyCheck)),
-        ("reference-joining", Self::Reference(reference::Safeguard::Joining)),
-        ("cold-wait", Self::Reference(reference::Safeguard::ColdWait)),
-        ("ceiling", Self::Reference(reference::Safeguard::Ceiling)),
-        ("second-asking", Self::Reference(reference::Safeguard::SecondAsking)),
+    /// Those that only the masters' own world is run to miss.
+    pub const OF_MASTERS: [(&str, Self); 8] = [
+        ("masters-cover", Self::Clock(Mistake::NoCover)),
+        ("quorum", Self::Clock(Mistake::SmallQuorum)),
+        ("restart-quorum", Self::Clock(Mistake::SmallRestartQuorum)),
+        ("ceiling", Self::Clock(Mistake::NoCeiling)),
+        ("quiet", Self::Clock(Mistake::NoQuiet)),
+        ("absorbing-together", Self::Clock(Mistake::AbsorbsAlone)),
+        ("restarting-together", Self::Clock(Mistake::RestartsAlone)),
+        ("other-offsets", Self::Clock(Mistake::TrustsOffset)),
     ];
 }
 
 impl FromStr for Safeguard {
     type Err = String;
     fn from_str(name: &str) -> Result<Self, String> {
-        let all = || Self::ALL.into_iter().chain(Self::OF_STORE).chain(Self::OF_REFERENCES);
+        let all = || Self::ALL.into_iter().chain(Self::OF_STORE).chain(Self::OF_MASTERS);
         let found = all().find(|(known, _)| *known == name).map(|(_, it)| it);
         let names = || all().map(|it| it.0).collect::<Vec<_>>().join(", ");
         found.ok_or_else(|| format!("expected one of {}", names()))
@@ -97,6 +90,15 @@ pub struct Options {
     pub trace: u8,
 }
 
+impl Options {
+    pub(crate) fn mistake(self) -> Option<Mistake> {
+        match self.without {
+            Some(Safeguard::Clock(mistake)) => Some(mistake),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
     pub regions: u16,
@@ -110,13 +112,13 @@ pub struct Shape {
     pub limits: Limits,
     /// What lanes are told of their node, where turns cost nothing. It sets their period.
     pub load: Load,
-    /// Each region has twice as many masters and one more.
+    /// Each region has twice as many masters and one more...
     pub liars: usize,
-    /// Whether they are stock NTP servers, which remember nothing for the nodes.
+    /// ...and these.
+    pub more_masters: usize,
+    /// Whether the nodes do without the masters' memory.
     pub stock_masters: bool,
-    /// Whether the clocks take their masters to follow real sources.
-    pub following_masters: bool,
-    /// The width of an honest master's interval.
+    /// The width of a source's interval.
     pub clock_width: Span,
     /// One way. Each message takes between this and twice this.
     pub lan_delay: Span,
@@ -155,7 +157,7 @@ impl Default for Shape {
             load: Load::default(),
             liars: 2,
             stock_masters: false,
-            following_masters: false,
+            more_masters: 0,
             clock_width: millis(1),
             lan_delay: micros(100),
             wan_delay: millis(30),
@@ -173,6 +175,11 @@ impl Default for Shape {
 }
 
 impl Shape {
+    /// In each region.
+    pub fn masters(&self) -> usize {
+        2 * self.liars + 1 + self.more_masters
+    }
+
     pub(crate) fn draw(dice: &mut Dice) -> Self {
         let regions = dice.pick(&[1, 1, 3]);
         let replicas = dice.pick(&[3, 3, 3, 5]);
@@ -206,7 +213,7 @@ impl Shape {
             },
             liars: dice.pick(&[1, 2, 2]),
             stock_masters: false,
-            following_masters: false,
+            more_masters: 0,
             clock_width: dice.scaled(micros(50), millis(16)),
             lan_delay: dice.scaled(micros(20), millis(1)),
             wan_delay: dice.pick(&[millis(2), millis(10), millis(30)]),

@@ -117,7 +117,7 @@ fn each_safeguard_is_missed_within_500_seeds() {
     let rare = ["crash-vectors", "voter-floor", "ask-wanted", "keep-copies", "agreed-moves"];
     let rare = [&rare[..], &["few-stand-ins", "ask-spares", "backers"]].concat();
     // Only one seed in eight steps the sources, and `timekeeping` runs those.
-    let rare = [&rare[..], &["mark-log", "step-pause", "floor", "fresh-reading"]].concat();
+    let rare = [&rare[..], &["mark-log", "slewing", "floor", "fresh-reading"]].concat();
     let rare = [&rare[..], &["joining", "read-round"]].concat();
     // It guards against two wrong clocks, and the oracle then excuses the order.
     let rare = [&rare[..], &["third-clock"]].concat();

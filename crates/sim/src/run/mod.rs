@@ -94,8 +94,8 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
     if seed.is_multiple_of(TIMEKEEPING_EVERY) {
         time = run_timekeeping(seed, options);
     }
-    // The ledger's world has no references, so it could not miss one of their safeguards.
-    let only_time = Safeguard::OF_REFERENCES.iter().any(|it| options.without == Some(it.1));
+    // The ledger's world troubles its masters too little to miss one of their safeguards.
+    let only_time = Safeguard::OF_MASTERS.iter().any(|it| options.without == Some(it.1));
     if time.violation.is_some() || only_time {
         return time;
     }

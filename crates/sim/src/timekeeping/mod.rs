@@ -1,258 +1,259 @@
-//! The shipped references, masters and node clocks, with no ledger, under faults of their hosts.
+//! The shipped masters and node clocks, with no ledger, for minutes of faults.
 //!
-//! In the ledger's world true time is the simulator's. Here the references define it, and no one can
-//! see it. What can be checked is what the ledger needs: that there is one time line which every
-//! right clock's intervals hold. That is so if no interval is ever wholly below an earlier one.
+//! Any node may begin or end a request at any instant. So order is checked in its strongest form: no
+//! right clock's cover is ever wholly below an earlier one. Under honest sources each interval must also hold true time.
 //!
-//! `hosts` has the processes and the network, and `episodes` draws the faults. `storms` draws them
-//! densely, on one host after another.
+//! `masters` has their hosts, which the ledger's world uses too, and `troubles` draws the faults.
 
-mod episodes;
-mod hosts;
-#[cfg(test)]
-mod links;
+pub mod masters;
 #[cfg(test)]
 mod stories;
-mod storms;
+mod troubles;
 
 use std::collections::BTreeMap;
+use std::fmt;
 
-use meridian_clock::reference::Status;
-use meridian_time::{ERROR_BOUND_MAX, Interval, Span, Timestamp};
+use meridian_clock::client::{Client, ClientOptions, Reading, SourceOptions};
+use meridian_clock::planted::Planted;
+use meridian_clock::{DRIFT_PPM_MAX, Oscillator};
+use meridian_time::{Monotonic, Span, Timestamp};
 
-use crate::dice::{Dice, millis, secs};
+use crate::dice::{Dice, micros, millis, secs};
+use crate::world::{Queue, START};
 use crate::{Check, Options, Verdict, Violation};
-use hosts::{Hosts, REFERENCES};
+use masters::{Layout, Masters};
+use troubles::{Climate, Trouble};
 
 /// How often every clock is read.
-const LOOK: Span = millis(10);
-/// It allows for a cold start, and for the patience before one.
-const RECOVERY_MAX: Span = secs(60);
-/// All must have been well for this long before the next episode, so that no bad sample is left, in
-/// memory or on a disk.
-const REST: Span = millis(2_500);
-/// The longest that a fault of one host may keep a node on another from serving.
-const REFUSAL_MAX: Span = secs(1);
-/// The largest step that the promises let pass unseen, however wide the references are.
-const UNSEEN_MAX: Span = millis(40);
-/// The most that a host's system clock is off, and so the furthest that it can put a new line.
-const SYSTEM_CLOCK_ERROR_MAX: Span = secs(1_000);
-/// What a cold start may add: the ceiling's lead, the wait, and the reach of an offer.
-const COLD_START_GAIN_MAX: Span = secs(35);
+const LOOK: Span = millis(20);
+const POLL: Span = millis(100);
+const NODES_PER_REGION: usize = 3;
+/// By then a clock whose counter broke has no request or sample left from before.
+const TAINT: Span = millis(1_500);
 
-/// The one machine whose clock may be wrong in an episode.
-#[derive(Clone, Copy)]
-struct Wrong {
-    machine: usize,
-    /// How far its counter moved, if it did so at once.
-    jump: Option<Span>,
+struct Node {
+    region: usize,
+    client: Client,
+    oscillator: Oscillator,
+    /// The hosts that it asks.
+    masters: Vec<usize>,
+    /// Until when it does not reach each of all hosts.
+    cut_until: Vec<Timestamp>,
+    /// It is excused until its first agreement after this.
+    broken_until: Option<Timestamp>,
+}
+
+enum Event {
+    Poll { node: usize },
+    Question { node: usize, host: usize, bytes: Vec<u8> },
+    Answer { node: usize, host: usize, bytes: Vec<u8> },
+    Look,
+    Trouble(Trouble),
 }
 
 struct Run {
-    hosts: Hosts,
+    masters: Masters,
+    nodes: Vec<Node>,
+    queue: Queue<Event>,
     dice: Dice,
+    options: Options,
     coverage: BTreeMap<&'static str, u64>,
-    /// The highest lower end so far, and who gave it.
-    proved: (Timestamp, (&'static str, usize)),
-    wrong: Option<Wrong>,
-    /// The last episode's wrong reference, while its line or its interval still misses a right clock's.
-    /// A wide interval can hide a wrong line. Only that process is excused, and no step.
-    still_wrong: Option<usize>,
-    /// The largest step that the promises let pass unseen in this episode.
-    unseen: Span,
-    /// The same for the machines that were wrong earlier in it.
-    unseen_before: Span,
-    /// The only machine at fault, if there is just one. Nodes elsewhere must go on serving.
-    only_victim: Option<usize>,
-    refused: Span,
-    narrated: [Option<Status>; REFERENCES],
+    /// Whether intervals must hold the world's time.
+    is_true: bool,
+    /// The highest lower end so far, and whose it was.
+    proved: (Timestamp, usize),
+    /// The longest time for which some node has refused, and when all last served.
+    longest_refusal: Span,
+    all_served_at: Timestamp,
 }
 
 pub fn run_timekeeping(seed: u64, options: Options) -> Verdict {
-    let mut run = Run::new(seed, options);
-    let violation = run.play().err();
+    let mut dice = Dice::new(seed ^ 0x7469_6d65);
+    let (climate, layout) = Climate::draw(&mut dice, options);
+    let mut run = Run::new(layout, dice, options);
+    run.narrate(format_args!("{climate:?} {layout:?}"));
+    let violation = run.weather(climate).err();
     Verdict { violation, coverage: run.coverage, digest: 0 }
 }
 
 impl Run {
-    fn new(seed: u64, options: Options) -> Self {
-        let mut dice = Dice::new(seed ^ 0x7469_6d65);
-        Self {
-            hosts: Hosts::new(Dice::new(dice.seed()), options),
+    fn new(layout: Layout, mut dice: Dice, options: Options) -> Self {
+        let mut run = Self {
+            masters: Masters::new(layout, Dice::new(dice.seed())),
+            nodes: Vec::new(),
+            queue: Queue::default(),
             dice,
+            options,
             coverage: BTreeMap::new(),
-            proved: (Timestamp::ZERO, ("", 0)),
-            wrong: None,
-            still_wrong: None,
-            unseen: Span::ZERO,
-            unseen_before: Span::ZERO,
-            only_victim: None,
-            refused: Span::ZERO,
-            narrated: [None; REFERENCES],
+            is_true: layout.source_width.is_some(),
+            proved: (Timestamp::ZERO, 0),
+            longest_refusal: Span::ZERO,
+            all_served_at: START,
+        };
+        for node in 0..layout.regions * NODES_PER_REGION {
+            let (region, mut oscillator) = (node / NODES_PER_REGION, Oscillator::default());
+            oscillator.set_drift(Monotonic::ZERO, run.dice.pick(&[-1_000, 1_000]) * DRIFT_PPM_MAX);
+            let mut client = Client::new(run.clock_options(region), Monotonic::ZERO);
+            client.planted = Planted(layout.mistake);
+            let (masters, hosts) = (run.masters.of_region(region), run.masters.hosts.len());
+            let cut_until = vec![Timestamp::ZERO; hosts];
+            run.nodes.push(Node {
+                region,
+                client,
+                oscillator,
+                masters,
+                cut_until,
+                broken_until: None,
+            });
+            run.queue.push(START, Event::Poll { node });
+        }
+        run.queue.push(START, Event::Look);
+        run
+    }
+
+    fn clock_options(&mut self, region: usize) -> ClientOptions {
+        let sources = vec![SourceOptions::default(); self.masters.of_region(region).len()];
+        let Layout { liars, regions, .. } = self.masters.layout;
+        let options = ClientOptions::new(sources, liars, POLL, self.dice.seed());
+        ClientOptions { has_far_regions: regions > 1, ..options }
+    }
+
+    fn now(&self) -> Timestamp {
+        self.masters.now
+    }
+
+    fn counter(&self, node: usize) -> Monotonic {
+        self.nodes[node].oscillator.read(self.masters.raw())
+    }
+
+    fn read(&self, node: usize) -> Option<Reading> {
+        self.nodes[node].client.read(self.counter(node)).ok()
+    }
+
+    fn narrate(&self, what: fmt::Arguments) {
+        if self.options.trace > 0 {
+            eprintln!("{:>14} {what}", (self.now() - START).to_string());
         }
     }
 
-    fn play(&mut self) -> Result<(), Violation> {
-        self.recover()?;
-        for episode in
-            [Self::episode, Self::episode, Self::episode, Self::storm, Self::useless_host]
-        {
-            let (era, active) = (self.hosts.era(), self.hosts.active());
-            episode(self)?;
-            self.recover()?;
-            if self.hosts.era() > era {
-                self.count("time: cold starts");
-            } else if self.hosts.active() != active {
-                self.count("time: takeovers");
-            }
-        }
-        Ok(())
-    }
-
-    fn count(&mut self, path: &'static str) {
-        *self.coverage.entry(path).or_default() += 1;
-    }
-
-    /// Ends every fault. Time must then come back by itself.
-    fn recover(&mut self) -> Result<(), Violation> {
-        self.hosts.heal();
-        let (began, mut well_since) = (self.hosts.now, self.hosts.now);
-        while self.hosts.now - well_since < REST {
-            self.run_for(LOOK)?;
-            if self.hosts.active().len() != 1
-                || self.hosts.refusing().next().is_some()
-                || !self.all_agree()
-                || self.still_wrong.is_some()
-                || self.hosts.line_id(0).is_none()
-                || !self.hosts.disks_keep_up()
-            {
-                well_since = self.hosts.now;
-            }
-            if well_since - began > RECOVERY_MAX {
-                let what = format!("time has not come back: {:#?}", self.hosts.statuses());
-                return Err(Violation { check: Check::Progress, what });
-            }
-        }
-        let was_wrong = self.wrong.take().map(|it| it.machine);
-        self.still_wrong = was_wrong.filter(|&it| it < REFERENCES && self.is_off(it));
-        (self.unseen, self.unseen_before) = (Span::ZERO, Span::ZERO);
-        (self.only_victim, self.refused) = (None, Span::ZERO);
-        Ok(())
-    }
-
-    fn narrate_changes(&mut self) {
-        let role = |it: Status| (it.active, it.pledge, it.cold, it.era, it.outvoted);
-        let statuses = self.hosts.statuses();
-        for (before, now) in self.narrated.iter().zip(statuses) {
-            if let Some(now) = now.filter(|&now| before.map(role) != Some(role(now))) {
-                self.hosts.narrate(format_args!("  {now:?}"));
-            }
-        }
-        self.narrated = statuses;
-    }
-
-    /// A reference that is too unsure to serve counts too. Until it agrees, the last episode's wrong
-    /// clock is not behind us.
-    fn all_agree(&self) -> bool {
-        let references = self.hosts.statuses().into_iter().filter_map(|it| it?.time);
-        let served = self.hosts.readings().into_iter().map(|(_, interval)| interval);
-        let intervals: Vec<_> = references.chain(served).collect();
-        intervals.iter().map(|it| it.earliest).max() <= intervals.iter().map(|it| it.latest).min()
+    fn statuses(&self) -> Vec<String> {
+        let told = |&host: &usize| match self.masters.status(host) {
+            Some(it) => format!("{host} {} ({})", it.stage, it.offset),
+            None => format!("{host} is down"),
+        };
+        self.masters.members.iter().map(told).collect()
     }
 
     fn run_for(&mut self, length: Span) -> Result<(), Violation> {
-        let end = self.hosts.now + length;
-        while self.hosts.now < end {
-            self.allow_for_unseen_steps();
-            self.hosts.run_until(end.min(self.hosts.now + LOOK));
-            self.allow_for_unseen_steps();
-            self.narrate_changes();
-            self.check_one_line()?;
-            self.check_ceilings()?;
-            self.check_service()?;
+        let until = self.now() + length;
+        while let Some((at, event)) = self.queue.pop(until) {
+            self.masters.run_until(at);
+            self.handle(event)?;
+        }
+        self.masters.run_until(until);
+        self.masters.distances.clear();
+        Ok(())
+    }
+
+    /// Returns how long it took until every node served.
+    fn recover_within(&mut self, most: Span) -> Result<Span, Violation> {
+        let began = self.now();
+        while self.all_served_at <= began {
+            self.run_for(LOOK)?;
+            if self.now() - began > most {
+                let what = format!("time has not come back: {:#?}", self.statuses());
+                return Err(Violation { check: Check::Progress, what });
+            }
+        }
+        Ok(self.now() - began)
+    }
+
+    fn handle(&mut self, event: Event) -> Result<(), Violation> {
+        let now = self.now();
+        match event {
+            Event::Poll { node } => {
+                let counter = self.counter(node);
+                while let Some((place, bytes)) = self.nodes[node].client.poll_transmit(counter) {
+                    let host = self.nodes[node].masters[place];
+                    self.send(node, host, Event::Question { node, host, bytes });
+                }
+                let wait = self.nodes[node].client.next_deadline() - counter;
+                self.queue.push(now + wait.clamp(millis(1), POLL), Event::Poll { node });
+            }
+            Event::Question { node, host, bytes } => {
+                // A mirror doubles the vote of one honest master, and of another for each node.
+                let honest = self.nodes[node].masters.iter().copied();
+                let honest = Vec::from_iter(honest.filter(|&it| !self.masters.hosts[it].is_mirror));
+                let is_mirror = self.masters.hosts[host].is_mirror;
+                let asked = if is_mirror { honest[node % honest.len()] } else { host };
+                if let Some(bytes) = self.masters.ask(asked, &bytes, node as u64 + 100) {
+                    self.send(node, host, Event::Answer { node, host, bytes });
+                }
+            }
+            Event::Answer { node, host, bytes } => {
+                let (counter, it) = (self.counter(node), &mut self.nodes[node]);
+                let (before, place) =
+                    (it.client.agreed(), it.masters.iter().position(|&it| it == host));
+                it.client.receive(place, &bytes, counter, counter);
+                it.broken_until
+                    .take_if(|until| now > *until + TAINT && it.client.agreed() != before);
+            }
+            Event::Look => {
+                self.queue.push(now + LOOK.ppm(500_000) + self.dice.up_to(LOOK), Event::Look);
+                return self.look();
+            }
+            Event::Trouble(trouble) => self.cause(trouble),
         }
         Ok(())
     }
 
-    /// A standby cannot see a step that stays inside its own interval and the active one's.
-    fn allow_for_unseen_steps(&mut self) {
-        let Some(Wrong { jump, .. }) = self.wrong.filter(|it| it.machine < REFERENCES) else {
-            return;
+    fn send(&mut self, node: usize, host: usize, event: Event) {
+        let lan_delay = self.masters.layout.lan_delay;
+        let delay = match self.dice.below(100) {
+            0 => self.dice.scaled(lan_delay, millis(50)),
+            1..20 => micros(1),
+            _ => self.dice.up_to(lan_delay * 2) + micros(1),
         };
-        let widths = self.hosts.statuses().into_iter().filter_map(|it| Some(it?.time?.width()));
-        let blind = widths.max().unwrap_or_default() * 2 + self.hosts.longest_round_trip();
-        // A counter that has jumped by a day makes its own interval minutes wide, which excuses nothing.
-        let blind = blind.min(UNSEEN_MAX);
-        if jump.is_none_or(|jump| jump <= blind) {
-            self.unseen = self.unseen.max(jump.unwrap_or(blind));
+        if self.nodes[node].cut_until[host] <= self.now() {
+            self.queue.push(self.now() + delay, event);
         }
     }
 
-    /// What is served on all machines but the wrong one.
-    fn readings_to_check(&self) -> Vec<((&'static str, usize), Interval)> {
-        let wrong = self.wrong.map(|it| it.machine);
-        let mut readings = self.hosts.readings();
-        readings.retain(|&((_, machine), it): &(_, Interval)| {
-            Some(machine) != wrong && it.error_bound() <= ERROR_BOUND_MAX
-        });
-        readings
-    }
-
-    /// Whether another process rules out that reference's line, or its whole interval.
-    fn is_off(&self, place: usize) -> bool {
-        let line = self.hosts.line(place).map(|it| Interval { earliest: it, latest: it });
-        let claims = [line, self.hosts.statuses()[place].and_then(|it| it.time)];
-        let misses = |a: Interval, b: Interval| a.latest < b.earliest || b.latest < a.earliest;
-        self.readings_to_check().into_iter().any(|(who, other)| {
-            who != ("reference", place) && claims.iter().flatten().any(|&it| misses(it, other))
-        })
-    }
-
-    fn check_one_line(&mut self) -> Result<(), Violation> {
-        self.still_wrong = self.still_wrong.filter(|&it| self.is_off(it));
-        let mut readings = self.readings_to_check();
-        readings.retain(|&(who, _)| self.still_wrong.is_none_or(|it| who != ("reference", it)));
-        self.proved =
-            readings.iter().map(|&(who, it)| (it.earliest, who)).fold(self.proved, Ord::max);
-        let (proved, prover) = self.proved;
-        match readings.iter().find(|(_, it)| it.latest + self.unseen + self.unseen_before < proved)
+    fn look(&mut self) -> Result<(), Violation> {
+        let now = self.now();
+        let right = (0..self.nodes.len()).filter(|&it| self.nodes[it].broken_until.is_none());
+        let readings = Vec::from_iter(right.filter_map(|node| Some((node, self.read(node)?))));
+        self.longest_refusal = self.longest_refusal.max(now - self.all_served_at);
+        if readings.len() == self.nodes.len() {
+            self.all_served_at = now;
+        }
+        if self.options.trace > 1 && (now - START).as_nanos() % secs(1).as_nanos() < LOOK.as_nanos()
         {
-            None => Ok(()),
-            Some((who, it)) => Err(Violation {
-                check: Check::Clock,
-                what: format!(
-                    "at {}, {who:?} is {} below what {prover:?} said had passed",
-                    self.hosts.elapsed(),
-                    proved - it.latest
-                ),
-            }),
+            let cover = |it: &(usize, Reading)| {
+                format!("{}..{}", it.1.cover.earliest - now, it.1.cover.latest - now)
+            };
+            self.narrate(format_args!(
+                "{:?} {:?}",
+                self.statuses(),
+                Vec::from_iter(readings.iter().map(cover))
+            ));
         }
-    }
-
-    /// Time that has leapt ahead is in order, but can never come back.
-    fn check_ceilings(&self) -> Result<(), Violation> {
-        let gained = COLD_START_GAIN_MAX * self.hosts.era().into();
-        let limit = self.hosts.now + SYSTEM_CLOCK_ERROR_MAX + gained;
-        let Some(it) = self.hosts.statuses().into_iter().flatten().find(|it| it.ceiling > limit)
-        else {
-            return Ok(());
-        };
-        let ahead = it.ceiling - self.hosts.now;
-        let what = format!("at {}, ceiling {} is {ahead} ahead", self.hosts.elapsed(), it.place);
-        Err(Violation { check: Check::Clock, what })
-    }
-
-    fn check_service(&mut self) -> Result<(), Violation> {
-        let Some(victim) = self.only_victim else { return Ok(()) };
-        let Some(node) = self.hosts.refusing().find(|&machine| machine != victim) else {
-            self.refused = Span::ZERO;
-            return Ok(());
-        };
-        self.refused += LOOK;
-        if self.refused > REFUSAL_MAX {
-            let what =
-                format!("machine {victim} alone stopped node {node}: {:#?}", self.hosts.statuses());
-            return Err(Violation { check: Check::Progress, what });
+        self.proved =
+            readings.iter().map(|it| (it.1.cover.earliest, it.0)).fold(self.proved, Ord::max);
+        let (proved, prover) = self.proved;
+        for (node, Reading { interval, cover, .. }) in readings {
+            let what = if cover.latest < proved {
+                format!(
+                    "node {node} is {} below what node {prover} said had passed",
+                    proved - cover.latest
+                )
+            } else if self.is_true && !interval.contains(now) {
+                format!("node {node} misses true time by about {}", interval.middle() - now)
+            } else {
+                continue;
+            };
+            let what = format!("at {}, {what}: {:#?}", now - START, self.statuses());
+            return Err(Violation { check: Check::Clock, what });
         }
         Ok(())
     }

@@ -144,11 +144,6 @@ pub enum Fault {
         lag: Span,
         length: Span,
     },
-    /// An operator sets `time_offset_s` in this node's file.
-    TimeOffset {
-        node: NodeId,
-        offset: Span,
-    },
     /// The disk does nothing for so long.
     SlowDisk {
         node: NodeId,
@@ -259,8 +254,28 @@ pub enum Fault {
         region: usize,
         master: usize,
     },
-    /// Every master's time is this far from true time, from some moment `within` this until the next
-    /// such fault. Each clock is wrong meanwhile.
+    BackUpMaster {
+        region: usize,
+        master: usize,
+    },
+    /// It reboots on the disk that was backed up.
+    RestoreMaster {
+        region: usize,
+        master: usize,
+    },
+    /// What the first masters send to the second is lost. Each is named by its region and its place there.
+    CutMasters {
+        from: Vec<(usize, usize)>,
+        to: Vec<(usize, usize)>,
+        length: Span,
+    },
+    /// A new cluster file has the masters serve only above this.
+    RaiseFloor {
+        floor: Timestamp,
+    },
+    /// The operator lets any quorum of masters restart the time.
+    ReleaseMasters,
+    /// Every master's source is this far from the world's time, from some moment `within` this until the next such fault.
     StepSources {
         offset: Span,
         within: Span,
@@ -409,7 +424,6 @@ impl World {
             Fault::SlowTime { node, lag, length } => {
                 self.nodes[usize::from(node)].time_lag = (lag, now + length);
             }
-            Fault::TimeOffset { node, offset } => self.set_time_offset(node, offset),
             Fault::SlowDisk { node, length } => {
                 self.nodes[usize::from(node)].disk_stalled_until = now + length;
             }
@@ -456,16 +470,33 @@ impl World {
             Fault::Mend => self.network.mend(),
             Fault::Weather { weather, length } => self.network.set_weather(weather, now + length),
             Fault::Master { region, master, fault, length } => {
-                let master = &mut self.masters[region][master];
-                (master.dead, master.faulty_until) = (fault.is_none(), now + length);
-                let counter = master.counter(now);
-                master.logic.inject(fault.unwrap_or(meridian_clock::Fault::Heal), counter);
+                self.trouble_master(region, master, fault, length);
             }
             Fault::RestartMaster { region, master, reboots } => {
-                self.masters[region][master].restart(now, reboots);
+                self.restart_master(region, master, reboots, |_| {});
             }
-            Fault::WipeMaster { region, master } => self.masters[region][master].wipe(now),
-            Fault::MoveMaster { region, master } => self.masters[region][master].change_hosts(now),
+            Fault::WipeMaster { region, master } => {
+                self.restart_master(region, master, false, |it| {
+                    it.files = Default::default();
+                })
+            }
+            Fault::MoveMaster { region, master } => {
+                self.restart_master(region, master, false, |it| {
+                    std::mem::swap(&mut it.files, &mut it.other_files);
+                })
+            }
+            Fault::BackUpMaster { region, master } => {
+                let host = self.master_host(region, master);
+                host.other_files = host.files.clone();
+            }
+            Fault::RestoreMaster { region, master } => {
+                self.restart_master(region, master, true, |it| {
+                    it.files = it.other_files.clone();
+                })
+            }
+            Fault::CutMasters { from, to, length } => self.cut_masters(&from, &to, length),
+            Fault::RaiseFloor { floor } => self.masters_now().raise_floor(floor),
+            Fault::ReleaseMasters => self.masters_now().release(),
             Fault::StepSources { offset, within } => self.step_sources(offset, within),
             Fault::StepMasters { region, masters, offset } => {
                 self.step_masters(masters.into_iter().map(|it| (region, it)), offset, Span::ZERO);

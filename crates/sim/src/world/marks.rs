@@ -26,7 +26,7 @@ pub struct Memory {
 impl World {
     /// Masters are on machines of their own.
     pub(super) fn rememberers(&self) -> Rememberers {
-        let masters = if self.shape.stock_masters { 0 } else { 2 * self.shape.liars + 1 };
+        let masters = if self.shape.stock_masters { 0 } else { self.shape.masters() };
         Rememberers::new((0..masters).map(|it| it.to_string()).collect(), self.shape.liars)
     }
 

@@ -11,6 +11,7 @@ mod cpu;
 mod daemon;
 mod fault;
 mod marks;
+mod masters;
 mod moments;
 mod narrate;
 mod network;
@@ -27,7 +28,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hasher;
 use std::sync::Arc;
 
-use meridian_clock::ntp::Datagram;
 use meridian_cluster::ClusterFile;
 use meridian_engine::{Engine, Input, Role};
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
@@ -37,10 +37,11 @@ use rustc_hash::{FxHashSet, FxHasher};
 use crate::dice::{Dice, micros};
 use crate::disk::{Image, MemoryBook, MemoryDisk, NodeBook, NodeDisk, Setup};
 use crate::oracle::GroupLog;
+use crate::timekeeping::masters::Masters;
 use crate::{Check, Options, Safeguard, Shape, Violation};
 pub use archive::{ArchiveFault, Bucket};
 pub use calls::{Call, CallId};
-use clocks::{Machine, TimeMaster, raw};
+use clocks::{Machine, raw};
 pub use daemon::{Costs, Hardware};
 pub(crate) use daemon::{Tag, Thread};
 pub use fault::{Corruption, Fault, Loss};
@@ -87,9 +88,15 @@ enum Event {
     ClockWake {
         due: Timestamp,
     },
+    TimeQuestion {
+        master: usize,
+        question: Vec<u8>,
+        /// How long the answer will take.
+        back: Span,
+    },
     Time {
         master: usize,
-        answer: Datagram,
+        answer: Vec<u8>,
     },
     Written {
         lane: u16,
@@ -167,8 +174,7 @@ pub struct World {
     wrong_readings: Vec<(Timestamp, usize)>,
     /// When all sources first stepped.
     pub(crate) stepped: Option<Timestamp>,
-    /// By region.
-    masters: Vec<Vec<TimeMaster>>,
+    masters: Masters,
     network: Network,
     direct_links: FxHashSet<(NodeId, NodeId)>,
     calls: Vec<Call>,
@@ -194,9 +200,7 @@ impl World {
         let store_setup =
             shape.real_store.then(|| Setup::draw(&mut disk_dice, shape.groups, without));
         let mut world = Self {
-            masters: (0..shape.regions)
-                .map(|_| TimeMaster::for_region(&shape, &mut dice))
-                .collect(),
+            masters: masters::of_shape(&shape, options, &mut dice),
             topology: Arc::new(file.topology()),
             parted_files: Vec::new(),
             notes: Default::default(),
@@ -391,6 +395,9 @@ impl World {
             Event::Input { lane, input } => self.deliver(at(lane), input),
             Event::Turn { lane, due } => self.turn(at(lane), due),
             Event::ClockWake { due } => self.wake_clock(node, due),
+            Event::TimeQuestion { master, question, back } => {
+                self.answer_time_question(node, master, &question, back);
+            }
             Event::Time { master, answer } => self.take_time_answer(node, master, &answer),
             Event::Written { lane, number, serial } => {
                 state.disk.write_through(serial);

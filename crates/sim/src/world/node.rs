@@ -59,8 +59,6 @@ pub struct Node {
     pub second_future: Option<u32>,
     /// Extra delay to its masters (or, if negative, from them), and until when.
     pub time_lag: (Span, Timestamp),
-    /// From its own cluster file.
-    pub time_offset: Span,
     /// The time that it has saved as proved past, and when it next saves that.
     pub saved_past: (ProvedPast, Timestamp),
     pub disk_stalled_until: Timestamp,

@@ -1,0 +1,314 @@
+//! The faults of the masters' world. Each seed keeps to one set of assumptions, and goes to its edge.
+
+use meridian_clock::{Fault, Lie, Quorums};
+use meridian_time::{Span, Timestamp};
+
+use super::masters::{Files, Layout};
+use super::{Event, Run};
+use crate::dice::{Dice, micros, millis, secs};
+use crate::{Options, Violation};
+
+const STORM: Span = secs(100);
+/// It allows for a restart of the time in one region, and then for the others to follow.
+const RECOVERY_MAX: Span = secs(40);
+const APART_MAX: Span = millis(4_990);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Sources {
+    Honest,
+    /// All take the same steps, up to 5 s apart.
+    Stepping,
+    /// All take the same steps, which they can all see. A region may be a minute late.
+    Late,
+    /// Any of them step by anything at any time.
+    Wild,
+    None,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Climate {
+    sources: Sources,
+    /// The first masters of each region lie, or have broken counters.
+    has_liars: bool,
+    /// The last of each region may start on an old or empty disk.
+    has_bad_disk: bool,
+    has_outages: bool,
+    has_cuts: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum Trouble {
+    Start { host: usize },
+    Reload { host: usize },
+    ReloadNode { node: usize },
+}
+
+impl Climate {
+    pub fn draw(dice: &mut Dice, options: Options) -> (Self, Layout) {
+        use Sources::*;
+        let sources = dice.pick(&[Honest, Stepping, Stepping, Stepping, Late, Wild, Wild, None]);
+        let (liars, has_enough) = (dice.pick(&[1, 2]), dice.percent(30));
+        let masters = if has_enough { 3 * liars + 1 } else { 2 * liars + 1 };
+        let has_liars = dice.percent(50) && (has_enough || !matches!(sources, Wild | None));
+        let widest = if sources == Late { micros(500) } else { millis(16) };
+        let layout = Layout {
+            regions: match sources {
+                Late => dice.pick(&[2, 3]),
+                Wild | None => 1,
+                Honest | Stepping => dice.pick(&[1, 1, 2, 3]),
+            },
+            masters,
+            spares: usize::from(!has_liars && dice.percent(30)),
+            liars,
+            source_width: (sources != None).then(|| dice.scaled(micros(10), widest)),
+            source_poll: millis(dice.pick(&[90, 490])),
+            lan_delay: dice.scaled(micros(5), micros(500)),
+            wan_delay: millis(dice.pick(&[2, 30, 100])),
+            mistake: options.mistake(),
+        };
+        let has_bad_disk = !has_liars && dice.percent(50);
+        let [has_outages, has_cuts] = [(); 2].map(|()| dice.percent(65));
+        (Self { sources, has_liars, has_bad_disk, has_outages, has_cuts }, layout)
+    }
+}
+
+impl Run {
+    pub(super) fn weather(&mut self, climate: Climate) -> Result<(), Violation> {
+        self.is_true = climate.sources == Sources::Honest;
+        self.vary_hosts(climate);
+        self.run_for(secs(1))?;
+        self.recover_within(secs(1))?;
+        let (ends, mut steps_from, mut changes_from) = (self.now() + STORM, self.now(), self.now());
+        while self.now() < ends {
+            let until = (self.now() + self.dice.scaled(millis(100), secs(70))).min(ends);
+            if self.now() >= steps_from && self.dice.percent(50) {
+                steps_from = self.step(climate.sources);
+            }
+            if self.masters.layout.spares > 0 && self.now() >= changes_from && self.dice.percent(30)
+            {
+                changes_from = self.change_masters();
+            }
+            self.trouble_counters();
+            if climate.has_liars {
+                self.lie();
+            }
+            if climate.has_outages {
+                self.take_down(climate, until);
+            }
+            if climate.has_cuts && self.dice.percent(40) {
+                self.cut(until);
+            }
+            let pause = self.dice.scaled(millis(300), secs(20));
+            self.run_for(pause.min(ends - self.now()))?;
+        }
+        self.narrate(format_args!("all faults end"));
+        for host in 0..self.masters.hosts.len() {
+            self.masters.inject(host, Fault::Heal);
+            self.masters.hosts[host].is_mirror = false;
+        }
+        self.run_for(secs(15))?;
+        self.recover_within(RECOVERY_MAX)?;
+        self.run_for(secs(30))
+    }
+
+    fn note(&mut self, path: &'static str, what: impl std::fmt::Debug) {
+        *self.coverage.entry(path).or_default() += 1;
+        self.narrate(format_args!("{path}: {what:?}"));
+    }
+
+    fn vary_hosts(&mut self, climate: Climate) {
+        let width = self.masters.layout.source_width.unwrap_or(micros(10));
+        let is_mixed = self.dice.percent(50);
+        for host in &mut self.masters.hosts {
+            if is_mixed {
+                let width = self.dice.scaled(micros(10), width);
+                let below = self.dice.up_to(width);
+                host.source.reach = (below, width - below);
+            }
+            if climate.sources == Sources::None {
+                let error = self.dice.scaled(micros(10), secs(1_000));
+                host.system_clock_error = self.dice.either_way(error);
+            }
+        }
+    }
+
+    /// One host, a region's, a quorum's worth of those, or all.
+    fn some_hosts(&mut self) -> Vec<usize> {
+        let region = self.masters.of_region(self.dice.below(self.masters.layout.regions));
+        let count = self.dice.below(region.len()) + 1;
+        match self.dice.below(4) {
+            0 => self.dice.some(&region, 1),
+            1 => self.dice.some(&region, count),
+            2 => region,
+            _ => (0..self.masters.hosts.len()).collect(),
+        }
+    }
+
+    /// Returns when the next may begin.
+    fn step(&mut self, sources: Sources) -> Timestamp {
+        let (least, stairs) = match sources {
+            Sources::Honest | Sources::None => return Timestamp::MAX,
+            Sources::Late => (millis(2), 1),
+            _ => (micros(10), self.dice.pick(&[1, 1, 1, 20])),
+        };
+        let most =
+            if stairs > 1 { millis(1) } else { self.dice.pick(&[millis(60), secs(200_000)]) };
+        let size = self.dice.scaled(least, most);
+        let by = self.dice.either_way(size);
+        let all = Vec::from_iter(0..self.masters.hosts.len());
+        let hosts = if sources == Sources::Wild { self.some_hosts() } else { all };
+        let apart = if sources == Sources::Late { secs(60) } else { APART_MAX };
+        let lates = [(); 3].map(|()| {
+            let anywhere = self.dice.up_to(apart);
+            self.dice.pick(&[Span::ZERO, anywhere, apart])
+        });
+        let is_by_region = sources == Sources::Late || self.dice.percent(50);
+        self.note("time: steps", (by.to_string(), stairs, lates, is_by_region, &hosts));
+        let now = self.now();
+        for host in hosts {
+            let it = &mut self.masters.hosts[host];
+            let late = lates[if is_by_region { it.region } else { self.dice.below(3) }];
+            for stair in 0..stairs {
+                it.source.steps.push((now + late + millis(170) * stair, by));
+            }
+        }
+        if sources == Sources::Late { now + apart } else { now }
+    }
+
+    fn trouble_counters(&mut self) {
+        self.masters.wander(self.dice.below(self.masters.hosts.len()));
+        if self.dice.percent(20) {
+            let (node, size) =
+                (self.dice.below(self.nodes.len()), self.dice.scaled(micros(10), secs(3_600)));
+            self.nodes[node].oscillator.jump(self.dice.either_way(size));
+            self.nodes[node].broken_until = Some(self.now());
+            self.note("time: wrong node clocks", node);
+        }
+    }
+
+    fn lie(&mut self) {
+        let Layout { regions, liars, .. } = self.masters.layout;
+        let (size, kind) = (self.dice.scaled(micros(5), secs(10)), self.dice.below(8));
+        let by = self.dice.either_way(size);
+        self.note("time: lies", (kind, by.to_string()));
+        for (region, place) in (0..regions * liars).map(|it| (it / liars, it % liars)) {
+            let (host, raw) = (self.masters.host(region, place), self.masters.raw());
+            self.masters.inject(host, Fault::Heal);
+            self.masters.hosts[host].is_mirror = kind > 4;
+            match kind {
+                0 => self.masters.inject(host, Fault::Lie(Lie::Offset(by))),
+                1 => self.masters.inject(host, Fault::Lie(Lie::Narrow(by))),
+                2 => self.masters.inject(host, Fault::Lie(Lie::Split(size))),
+                3 => self.masters.hosts[host].oscillator.jump(by),
+                4 => self.masters.hosts[host].oscillator.stall(raw, size),
+                _ => {}
+            }
+        }
+    }
+
+    fn take_down(&mut self, climate: Climate, until: Timestamp) {
+        let (hosts, kind, now) = (self.some_hosts(), self.dice.below(10), self.now());
+        let path = [
+            "time: reboots",
+            "time: restarts",
+            "time: pauses",
+            "time: hung disks",
+            "time: lost sources",
+        ];
+        let Some(&path) = path.get(kind.saturating_sub(1)) else { return };
+        self.note(path, (&hosts, (until - now).to_string()));
+        for host in hosts {
+            let each = self.masters.layout.masters + self.masters.layout.spares;
+            let is_bad = climate.has_bad_disk && host % each == self.masters.layout.masters - 1;
+            let back = now + (until - now).ppm(self.dice.between(500_000, 1_000_000));
+            let it = &mut self.masters.hosts[host];
+            match kind {
+                0 | 1 => {
+                    if is_bad {
+                        let old = if self.dice.percent(70) {
+                            it.other_files.clone()
+                        } else {
+                            Files::default()
+                        };
+                        it.other_files = std::mem::replace(&mut it.files, old);
+                    }
+                    self.masters.reboot(host);
+                }
+                2 => self.masters.stop(host),
+                3 => it.paused_until = back,
+                4 => it.disk_hangs_until = back,
+                _ => it.source.lost_until = back,
+            }
+            if kind <= 2 {
+                self.queue.push(back, Event::Trouble(Trouble::Start { host }));
+            }
+        }
+    }
+
+    fn cut(&mut self, until: Timestamp) {
+        let (hosts, kind) = (self.masters.hosts.len(), self.dice.below(4));
+        let (region, liars) =
+            (self.dice.below(self.masters.layout.regions), self.masters.layout.liars);
+        let sides = Vec::from_iter((0..hosts + self.nodes.len()).map(|_| self.dice.percent(50)));
+        self.note("time: cuts", (kind, region, (until - self.now()).to_string()));
+        for (a, b) in (0..sides.len()).flat_map(|a| (0..hosts).map(move |b| (a, b))) {
+            let region_of = |it: usize| self.masters.hosts.get(it).map(|it| it.region);
+            let is_honest = |it| region_of(it).is_some_and(|r| it >= self.masters.host(r, liars));
+            let is_cut = match kind {
+                0 => sides[a] != sides[b],
+                1 => a < hosts && (region_of(a) == Some(region)) != (region_of(b) == Some(region)),
+                2 => is_honest(b) && if a < hosts { is_honest(a) } else { self.dice.percent(60) },
+                _ => self.dice.percent(35),
+            };
+            match a.checked_sub(hosts) {
+                Some(node) if is_cut => self.nodes[node].cut_until[b] = until,
+                None if is_cut => drop(self.masters.cuts.insert((a, b), until)),
+                _ => {}
+            }
+        }
+    }
+
+    /// Adds a region's spare master, or removes any. Each process gets the file within 3 s.
+    fn change_masters(&mut self) -> Timestamp {
+        let Layout { regions, masters, liars, .. } = self.masters.layout;
+        let region = self.dice.below(regions);
+        let members = self.masters.of_region(region);
+        let serves = |&&it: &&usize| {
+            self.masters
+                .status(it)
+                .is_some_and(|it| it.stage == meridian_clock::master::Stage::Serving)
+        };
+        if members.iter().filter(serves).count() < Quorums::new(members.len(), liars).restart {
+            return self.now();
+        }
+        let mut hosts = (0..=masters).map(|place| self.masters.host(region, place));
+        if let Some(host) = hosts.find(|it| !members.contains(it)) {
+            self.masters.members.push(host);
+            self.masters.hosts[host].files = Files::default();
+            self.masters.start(host);
+        } else {
+            let leaves = self.dice.pick(&members);
+            self.masters.members.retain(|&it| it != leaves);
+        }
+        self.note("time: changes of masters", self.masters.of_region(region));
+        let hosts = (0..self.masters.hosts.len()).map(|host| Trouble::Reload { host });
+        for it in hosts.chain((0..self.nodes.len()).map(|node| Trouble::ReloadNode { node })) {
+            self.queue.push(self.now() + self.dice.up_to(secs(3)), Event::Trouble(it));
+        }
+        self.now() + secs(13)
+    }
+
+    pub(super) fn cause(&mut self, trouble: Trouble) {
+        match trouble {
+            Trouble::Start { host } if self.masters.hosts[host].logic.is_some() => {}
+            Trouble::Start { host } => self.masters.start(host),
+            Trouble::Reload { host } => self.masters.reload(host),
+            Trouble::ReloadNode { node } => {
+                let (region, counter) = (self.nodes[node].region, self.counter(node));
+                let options = self.clock_options(region);
+                self.nodes[node].masters = self.masters.of_region(region);
+                self.nodes[node].client.change_sources(options, counter);
+            }
+        }
+    }
+}
