@@ -9,8 +9,6 @@ use serde::{Deserialize, Serialize};
 
 /// How far from a perfect clock's rate a healthy counter may run, in parts per million.
 pub const DRIFT_PPM_MAX: i64 = 200;
-/// How fast the active reference may bring true time to its own line, on top of its drift.
-pub(crate) const SLEW_PPM: i64 = 100;
 
 /// How far a healthy counter's rate may be from that of true time, which depends on who keeps it.
 /// It is held as the counted nanoseconds in which the error can grow by one.
@@ -22,12 +20,6 @@ pub struct Drift(u32);
 impl Drift {
     /// Under real time servers, whose rate is perfect.
     pub const UNDER_SERVERS: Self = Self::ppm(DRIFT_PPM_MAX);
-    /// Two healthy references may drift in opposite directions, and the active one may slew.
-    pub const BETWEEN_REFERENCES: Self = Self::ppm(2 * DRIFT_PPM_MAX + SLEW_PPM);
-    /// A standby lets a faulty reference pass at up to [`Self::BETWEEN_REFERENCES`] from its own
-    /// rate, and a node may drift the opposite way to that standby.
-    pub const UNDER_REFERENCES: Self = Self::ppm(4 * DRIFT_PPM_MAX + SLEW_PPM);
-
     /// A master's clock follows its own counter, and slews on top of that.
     pub const UNDER_MASTERS: Self = Self::ppm(2 * DRIFT_PPM_MAX + crate::master::SLEW_PPM);
 
@@ -37,19 +29,9 @@ impl Drift {
         Self(((1_000_000 - ppm) / ppm) as u32)
     }
 
-    /// After this long without news of true time every healthy clock refuses, however sure it was.
-    pub const fn holdover(self) -> Span {
-        Span::from_nanos(ERROR_BOUND_MAX.as_nanos() * (self.0 as i64 + 2))
-    }
-
-    /// For publishing through an atomic. It is never zero.
+    /// The counted nanoseconds in which the error can grow by one. It is never zero.
     pub fn to_word(self) -> i64 {
         self.0.into()
-    }
-
-    #[inline]
-    pub fn from_word(word: i64) -> Option<Self> {
-        (word > 0).then_some(Self(word as u32))
     }
 }
 
@@ -138,10 +120,7 @@ mod tests {
     #[test]
     fn refuses_past_the_limit_and_when_the_counter_goes_back() {
         assert!(exact().read(Monotonic::ZERO + Span::from_secs(49)).is_ok());
-        // The slowest counter is the last to refuse.
-        let slowest =
-            Drift::UNDER_SERVERS.holdover().as_nanos() / 1_000_000 * (1_000_000 - DRIFT_PPM_MAX);
-        let late = exact().read(Monotonic::from_nanos(slowest));
+        let late = exact().read(Monotonic::ZERO + Span::from_secs(50));
         assert!(matches!(late, Err(ClockRefusal::TooUncertain { .. })), "{late:?}");
         assert_eq!(exact().read(Monotonic::from_nanos(-1)), Err(ClockRefusal::Unsynchronised));
     }

@@ -6,7 +6,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::ntp::{Key, Reject, TRAILER_LEN};
 
-pub(crate) const BETWEEN_REFERENCES: u8 = 1;
 pub(crate) const ABOUT_PROTECTION: u8 = 2;
 pub(crate) const QUESTION: u8 = 3;
 pub(crate) const ANSWER: u8 = 4;

@@ -16,8 +16,6 @@ pub use generation::Generation;
 
 /// Promise P4: a clock that is less sure than this refuses to tell the time.
 pub const ERROR_BOUND_MAX: Span = Span::from_millis(10);
-/// A running cluster follows no greater step forward of its sources.
-pub const STEP_MAX: Span = Span::from_secs(86_400);
 
 macro_rules! nanoseconds {
     ($(#[$doc:meta])* $name:ident) => {
@@ -198,50 +196,6 @@ impl Interval {
     pub fn widened(self, each_end: Span) -> Self {
         Self { earliest: self.earliest - each_end, latest: self.latest + each_end }
     }
-}
-
-/// Names the references' time line. Time never goes back under one id, and an id that has ended never returns.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-pub struct LineId(pub Timestamp);
-
-/// A stretch in which a node's clock keeps to one line. Other machines must bear out each anew.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Run {
-    /// It rises at the first agreement, and at the first after a resync, after a step, or after the
-    /// line has become too wide to show one.
-    pub number: u64,
-    /// How far its line is, at the least, from the nearest that the clock has lately left.
-    /// It is [`Span::MAX`] if none of those shows a step.
-    pub step: Span,
-    /// Until then the masters have been heard within the last few polls.
-    pub fresh_until: Monotonic,
-    /// The same of masters that hear their own sources.
-    pub locked_until: Monotonic,
-    /// From then on its cover may lack a line that the sources took while it did not hear them.
-    pub covered_until: Monotonic,
-    /// Masters that were asked at this reading of the counter or later, one of them honest, have shown that
-    /// the clock is not behind. So a restore from a snapshot before then has had its effect on the time.
-    pub checked_at: Monotonic,
-    /// This long after a step, every clock that is locked has followed it.
-    pub apart: Span,
-    /// This long after that, every other clock refuses.
-    pub holdover: Span,
-    /// What an honest master has lately called its line. Stock servers name none.
-    pub line_id: Option<LineId>,
-    /// What the operator has the clock add to its sources' time.
-    pub offset: Span,
 }
 
 /// Why a clock will not tell the time. A refusal carries no interval, so none can be used by mistake.

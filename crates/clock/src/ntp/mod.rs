@@ -20,11 +20,7 @@ pub(crate) const HEADER_LEN: usize = 48;
 pub const DATAGRAM_LEN_MAX: usize = HEADER_LEN + key::TRAILER_LEN;
 
 pub const LEAP_NONE: u8 = 0;
-pub const LEAP_INSERTED: u8 = 1;
-pub const LEAP_DELETED: u8 = 2;
 pub const LEAP_UNSYNCHRONISED: u8 = 3;
-/// The reference id of a master that has lost its reference and is running on its own counter.
-pub const REFERENCE_HOLDOVER: [u8; 4] = *b"HOLD";
 pub const STRATUM_MAX: u8 = 15;
 
 const NANOS_PER_SEC: i64 = 1_000_000_000;
@@ -245,18 +241,6 @@ pub(crate) fn answer(
         })
     });
     Ok(stamped.unwrap_or(blank).encode(key))
-}
-
-/// When the leap second comes that this indicator announces at `time`. Some servers warn for a whole month,
-/// which only ends a holdover at each midnight.
-pub(crate) fn leap_due(indicator: u8, time: Timestamp) -> Option<Timestamp> {
-    const DAY: Span = Span::from_secs(86_400);
-    let midnight = time + DAY - Span::from_nanos(time.as_nanos().rem_euclid(DAY.as_nanos()));
-    match indicator {
-        LEAP_INSERTED => Some(midnight),
-        LEAP_DELETED => Some(midnight - Span::from_secs(1)),
-        _ => None,
-    }
 }
 
 impl WireTime {

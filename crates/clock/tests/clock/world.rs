@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use meridian_clock::ntp::{Datagram, Key};
-use meridian_clock::{
-    Client, ClientOptions, Diagnostics, Drift, Estimate, Fault, Master, Moment, Oscillator,
-    SourceOptions,
-};
+use meridian_clock::client::{Client, ClientOptions, Diagnostics, SourceOptions};
+use meridian_clock::master::{Master, MasterOptions, Peer, Stage};
+use meridian_clock::ntp::Key;
+use meridian_clock::{Drift, Estimate, Fault, Oscillator};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -18,6 +17,36 @@ const STEP_MAX: Span = Span::from_millis(7);
 
 pub fn key() -> Key {
     Key::new(1, [7; 16])
+}
+
+/// It is its own quorum, and serves from the start.
+fn lone_master() -> Master {
+    let options = MasterOptions {
+        masters: vec![Peer { name: String::new(), region: 0, key: None }],
+        me: 0,
+        liars: 0,
+        has_source: true,
+        key: Some(key()),
+        boot: 0,
+        floor: Timestamp::ZERO,
+        first_offset: Span::ZERO,
+        seed: 0,
+    };
+    let mut master = Master::new(options, None, Monotonic::ZERO);
+    attend(&mut master, Interval::point(EPOCH).widened(Span::from_micros(25)), Monotonic::ZERO);
+    master
+}
+
+/// The master hears its source, and catches up on its ticks and its disk.
+fn attend(master: &mut Master, interval: Interval, now: Monotonic) {
+    master.hear_source(Estimate { at: now, interval, drift: Drift::UNDER_SERVERS }, now);
+    for _ in 0..3 {
+        master.tick(now, Timestamp::ZERO);
+        master.unsaved().inspect(|it| master.saved(it));
+        if master.status(now).stage == Stage::Serving {
+            break;
+        }
+    }
 }
 
 pub struct Remote {
@@ -36,12 +65,12 @@ enum Event {
     /// The master takes up a request that arrived at `arrived`.
     Request {
         master: usize,
-        datagram: Datagram,
+        datagram: Vec<u8>,
         arrived: Monotonic,
     },
     Answer {
         master: usize,
-        datagram: Datagram,
+        datagram: Vec<u8>,
     },
 }
 
@@ -71,7 +100,7 @@ impl World {
         let source = |place| SourceOptions { name: format!("master{place}"), key: Some(key()) };
         let options = ClientOptions::new((0..masters).map(source).collect(), liars, POLL, seed);
         let remote = |_| Remote {
-            master: Master::new(Some(key())),
+            master: lone_master(),
             dead: false,
             delay: [Span::from_micros(20); 2],
             jitter: Span::from_micros(30),
@@ -106,7 +135,7 @@ impl World {
     }
 
     pub fn read(&self) -> Result<Interval, ClockRefusal> {
-        self.client.read(self.counter())
+        self.client.read(self.counter()).map(|it| it.interval)
     }
 
     pub fn diagnostics(&self) -> Diagnostics {
@@ -164,7 +193,7 @@ impl World {
                 let copies = if self.rng.random_bool(self.remotes[master].loss) { 2 } else { 1 };
                 for _ in 0..copies {
                     if let Some(due) = self.travel(master, 1) {
-                        self.schedule(due, Event::Answer { master, datagram: answer });
+                        self.schedule(due, Event::Answer { master, datagram: answer.clone() });
                     }
                 }
             }
@@ -182,20 +211,13 @@ impl World {
         master: usize,
         request: &[u8],
         received: Monotonic,
-    ) -> Option<Datagram> {
+    ) -> Option<Vec<u8>> {
         let width = self.remotes[master].bound * 2;
         let earliest = self.true_time() - width * i64::from(self.rng.random::<bool>());
         let interval = Interval { earliest, latest: earliest + width };
-        let estimate = Some(Estimate { at: self.now, interval, drift: Drift::UNDER_SERVERS });
-        let moment = Moment {
-            received,
-            now: self.now,
-            estimate,
-            line_id: None,
-            leap: meridian_clock::ntp::LEAP_NONE,
-            source_stratum: 0,
-        };
-        self.remotes[master].master.answer(request, self.rng.random_range(0..4), moment)
+        let master = &mut self.remotes[master].master;
+        attend(master, interval, self.now);
+        master.receive(request, self.rng.random_range(0..4), received, self.now)
     }
 
     /// When a datagram sent now arrives, unless it is lost.

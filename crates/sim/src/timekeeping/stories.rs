@@ -1,1 +1,297 @@
-//! Scripted runs of the masters' world.
+//! Seeds of the masters' world, and scripted runs of it.
+
+use meridian_clock::master::Stage;
+use meridian_clock::planted::Mistake;
+
+use super::*;
+use crate::Safeguard;
+
+type Ending = Result<(), Violation>;
+
+fn without(mistake: Option<Mistake>) -> Options {
+    Options { without: mistake.map(Safeguard::Clock), trace: 0 }
+}
+
+/// `SEEDS=A..B` runs others, and `TRACE=1` tells their stories.
+#[test]
+fn seeds_keep_order_and_truth_and_recover() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..200".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let trace = std::env::var("TRACE").map_or(0, |it| it.parse().unwrap());
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let verdicts =
+        seeds.map(|seed| (seed, run_timekeeping(seed, Options { without: None, trace })));
+    let failures =
+        verdicts.filter_map(|(seed, it)| Some(format!("seed {seed}: {}", it.violation?.what)));
+    let failures = Vec::from_iter(failures);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn seeds_catch_each_planted_mistake() {
+    let ours = ["liar-filter", "slewing"].map(|name| (name, name.parse().unwrap()));
+    for (name, safeguard) in Safeguard::OF_MASTERS.into_iter().chain(ours) {
+        let options = Options { without: Some(safeguard), trace: 0 };
+        let is_wrong = |&seed: &u64| {
+            run_timekeeping(seed, options).violation.is_some_and(|it| it.check == Check::Clock)
+        };
+        let seed = (0..1_000).find(is_wrong);
+        eprintln!("without {name}: seed {seed:?}");
+        assert!(seed.is_some() || name == "restart-quorum", "1,000 seeds passed without {name}");
+    }
+}
+
+/// Five masters a region, two of which may lie, after two seconds of service.
+fn begin(regions: usize, has_sources: bool, mistake: Option<Mistake>) -> Result<Run, Violation> {
+    begin_with(5, regions, has_sources, mistake)
+}
+
+fn begin_with(
+    masters: usize,
+    regions: usize,
+    has_sources: bool,
+    mistake: Option<Mistake>,
+) -> Result<Run, Violation> {
+    let layout = Layout {
+        regions,
+        masters,
+        spares: 0,
+        liars: masters / 2,
+        source_width: has_sources.then_some(micros(50)),
+        source_poll: millis(490),
+        lan_delay: micros(50),
+        wan_delay: millis(30),
+        mistake,
+    };
+    let mut run = Run::new(layout, Dice::new(1), without(mistake));
+    run.run_for(secs(3))?;
+    (run.longest_refusal, run.is_true) = (Span::ZERO, false);
+    Ok(run)
+}
+
+impl Run {
+    fn step_sources(&mut self, hosts: std::ops::Range<usize>, by: Span) {
+        let now = self.now();
+        self.masters.hosts[hosts].iter_mut().for_each(|it| it.source.steps.push((now, by)));
+    }
+
+    fn reboot(&mut self, hosts: impl IntoIterator<Item = usize>) {
+        for host in hosts {
+            self.masters.reboot(host);
+            self.masters.start(host);
+        }
+    }
+
+    fn offset(&self) -> Span {
+        self.read(0).expect("it serves").offset
+    }
+
+    fn widest_cover(&self) -> Span {
+        (0..self.nodes.len())
+            .map(|it| self.read(it).expect("it serves").cover.width())
+            .max()
+            .unwrap()
+    }
+
+    fn stage(&self, host: usize) -> Stage {
+        self.masters.status(host).expect("it runs").stage
+    }
+
+    fn assert_never_refused(&self) {
+        assert!(self.longest_refusal <= LOOK * 2, "a node refused for {}", self.longest_refusal);
+    }
+}
+
+#[test]
+fn a_step_costs_no_pause_and_is_absorbed() -> Ending {
+    for (regions, by) in [(1, -50), (1, 50), (3, -50), (3, 50)] {
+        let mut run = begin(regions, true, None)?;
+        run.step_sources(0..5 * regions, millis(by));
+        run.run_for(secs(10))?;
+        assert!((run.offset() + millis(by)).abs() < millis(2), "{}", run.offset());
+        assert!(run.widest_cover() < if regions == 1 { millis(1) } else { millis(6) });
+        run.run_for(secs(520))?;
+        assert_eq!(run.offset(), Span::ZERO);
+        run.is_true = true;
+        run.run_for(secs(5))?;
+        run.assert_never_refused();
+    }
+    Ok(())
+}
+
+#[test]
+fn a_step_is_not_absorbed_until_the_last_region_has_seen_it() -> Ending {
+    let mut run = begin(3, true, None)?;
+    run.step_sources(0..10, secs(-1));
+    run.run_for(secs(600))?;
+    assert!((run.offset() - secs(1)).abs() < millis(1) && run.widest_cover() < millis(6));
+    run.step_sources(10..15, secs(-1));
+    run.run_for(secs(100))?;
+    assert!(run.offset() < millis(992), "{}", run.offset());
+    run.assert_never_refused();
+    Ok(())
+}
+
+#[test]
+fn the_cover_costs_nothing_in_one_region_until_two_of_five_masters_are_bad() -> Ending {
+    let mut run = begin(1, true, None)?;
+    for (host, most) in [(0, millis(1)), (1, millis(9))] {
+        run.masters.stop(host);
+        run.run_for(secs(2))?;
+        assert!(run.widest_cover() < most, "{}", run.widest_cover());
+        assert!(run.read(0).unwrap().interval.width() < millis(1));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restart_of_all_masters_within_one_boot_is_quick_however_long_they_were_down() -> Ending {
+    for (regions, has_sources) in [(1, true), (1, false), (3, true)] {
+        for down in [0, 2, 5, 12, 13, 14, 60, 3_000] {
+            let mut run = begin(regions, has_sources, None)?;
+            run.is_true = has_sources;
+            (0..5 * regions).for_each(|it| run.masters.stop(it));
+            run.run_for(secs(down))?;
+            // One of each region stays dead.
+            (0..5 * regions).filter(|it| it % 5 != 4).for_each(|it| run.masters.start(it));
+            run.run_for(millis(600))?;
+            assert_eq!(run.stage(0), Stage::Serving, "after {down} s");
+            run.recover_within(millis(100))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_master_that_reboots_beside_a_dead_one_follows_the_third() -> Ending {
+    for (has_sources, step) in [(true, 0), (true, -3_600), (true, 3_600), (false, 0)] {
+        let mut run = begin_with(3, 1, has_sources, None)?;
+        let old = run.masters.hosts[1].files.clone();
+        run.run_for(secs(60))?;
+        run.masters.stop(2);
+        run.step_sources(0..3, secs(step));
+        run.masters.hosts[1].files = old;
+        run.reboot([1]);
+        run.run_for(secs(14))?;
+        run.recover_within(secs(1))?;
+        assert!(run.longest_refusal < secs(6), "{}", run.longest_refusal);
+    }
+    Ok(())
+}
+
+/// Masters 0 to 2 served last, and 2 is on an old disk.
+fn restart_beside_an_old_disk(mistake: Option<Mistake>) -> Ending {
+    let mut run = begin(1, true, mistake)?;
+    let old = run.masters.hosts[2].files.clone();
+    [3, 4].into_iter().for_each(|it| run.masters.stop(it));
+    run.run_for(secs(100))?;
+    (0..5).for_each(|it| run.masters.reboot(it));
+    run.masters.hosts[2].files = old;
+    run.step_sources(0..5, secs(-60));
+    run.reboot(2..5);
+    run.run_for(secs(40))?;
+    assert_eq!(run.stage(2), Stage::TooFewToRestart { region: 0 });
+    run.reboot([1]);
+    run.recover_within(secs(12)).map(drop)
+}
+
+#[test]
+fn after_a_power_cut_one_old_disk_hides_no_time() -> Ending {
+    let misordered = restart_beside_an_old_disk(Some(Mistake::SmallRestartQuorum)).unwrap_err();
+    assert_eq!(misordered.check, Check::Clock);
+    restart_beside_an_old_disk(None)
+}
+
+#[test]
+fn an_operator_lets_a_bare_quorum_or_a_lone_region_restart_the_time() -> Ending {
+    for regions in [1, 3] {
+        let mut run = begin(regions, true, None)?;
+        (0..5 * regions).for_each(|it| run.masters.reboot(it));
+        run.reboot(0..3);
+        run.run_for(secs(30))?;
+        assert_eq!(run.stage(0), Stage::TooFewToRestart { region: 0 });
+        run.masters.release();
+        run.run_for(secs(1))?;
+        assert_eq!(run.offset(), Span::ZERO);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_power_cut_under_honest_sources_ends_within_15_s_and_books_nothing() -> Ending {
+    for regions in [1, 3] {
+        let mut run = begin(regions, true, None)?;
+        run.is_true = true;
+        run.reboot(0..5 * regions);
+        run.run_for(secs(15))?;
+        run.recover_within(millis(100))?;
+        run.run_for(secs(8))?;
+        assert!(run.widest_cover() < millis(6));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_raised_floor_adopts_a_step_forward_and_never_takes_time_back() -> Ending {
+    for (regions, step) in [(1, 86_400), (3, 86_400), (1, 0)] {
+        let mut run = begin(regions, true, None)?;
+        run.step_sources(0..5 * regions, secs(step));
+        run.run_for(secs(5))?;
+        let floor = run.now() + secs(3_600);
+        run.masters.raise_floor(floor);
+        run.run_for(secs(13))?;
+        run.recover_within(secs(1))?;
+        assert!(run.read(0).unwrap().interval.earliest >= floor);
+        assert_eq!(run.offset() == Span::ZERO, step > 0);
+    }
+    Ok(())
+}
+
+/// As after an upgrade: no master has a state of its own, and the time that was served is ahead.
+#[test]
+fn masters_with_empty_disks_begin_above_their_floor() -> Ending {
+    for (has_sources, ahead) in [(true, 4), (true, 1_000), (false, 4), (false, 1_000)] {
+        let mut run = begin(1, has_sources, None)?;
+        (0..5).for_each(|it| run.masters.stop(it));
+        run.run_for(secs(11))?;
+        run.proved.0 = run.now() + secs(ahead);
+        run.masters.raise_floor(run.proved.0);
+        run.masters.hosts.iter_mut().for_each(|it| it.files = Default::default());
+        (0..5).for_each(|it| run.masters.start(it));
+        run.recover_within(secs(if ahead == 4 { 5 } else { 1 }))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_source_that_steps_or_drifts_away_moves_and_widens_nothing() -> Ending {
+    let mut run = begin(1, true, None)?;
+    run.is_true = true;
+    run.step_sources(0..1, secs(5));
+    for _ in 0..600 {
+        run.step_sources(1..2, micros(15));
+        run.run_for(millis(100))?;
+        assert!(
+            run.widest_cover() < millis(8) && run.read(0).unwrap().interval.width() < millis(1)
+        );
+    }
+    run.assert_never_refused();
+    Ok(())
+}
+
+#[test]
+fn a_master_whose_counter_jumps_is_back_within_15_s() -> Ending {
+    for (has_sources, by) in
+        [(true, 3), (true, -3_000), (true, 3_600_000), (false, 3), (false, -3_000)]
+    {
+        let mut run = begin(1, has_sources, None)?;
+        run.is_true = has_sources;
+        run.masters.hosts[0].oscillator.jump(millis(by));
+        run.run_for(secs(15))?;
+        let status = run.masters.status(0).unwrap();
+        assert_eq!((status.stage, status.offset), (Stage::Serving, Span::ZERO));
+        assert!(status.ceiling < run.now() + secs(4));
+        run.assert_never_refused();
+    }
+    Ok(())
+}
