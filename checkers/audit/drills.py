@@ -188,7 +188,6 @@ def test_drill_a_ledger_of_the_first_release_migrates_whole(
         monkeypatch.setenv("MERIDIAN", present)
         cluster.run("migrate", "--dir", tmp_path / "cluster")
         cluster.up()
-        cluster.run("upgrade", "finalize")
         events = map(json.loads, cluster.run("feed", "--until", "now", "--json").splitlines())
         decided = {
             (int(it["id"]), it.get("declined_ts", it["ts"])): it for it in events if "id" in it

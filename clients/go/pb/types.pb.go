@@ -337,7 +337,7 @@ const (
 	Refused_REASON_BEHIND_CALLER Refused_Reason = 8
 	// Too few replicas of one of its shards have room on their disks. Reads and outcomes are still served.
 	Refused_REASON_DISK_FULL Refused_Reason = 20
-	// The request needs a newer format than the cluster has. An operator must finalize the upgrade.
+	// No node gives this any more.
 	Refused_REASON_NOT_FINALIZED Refused_Reason = 21
 )
 

@@ -73,7 +73,6 @@ pub fn status_of(failure: impl Into<Failure>) -> Status {
         Failure::Refused(
             Refusal::Overloaded { .. } | Refusal::OverLimit(_) | Refusal::DiskFull,
         ) => Code::ResourceExhausted,
-        Failure::Refused(Refusal::NotFinalized) => Code::FailedPrecondition,
         Failure::Refused(_) => Code::Unavailable,
         Failure::Unknown => Code::Unknown,
         Failure::HalfApplied { .. } => Code::DataLoss,
@@ -143,9 +142,6 @@ fn encode_refusal(refusal: Refusal) -> pb::Refused {
             ..plain(Reason::Overloaded)
         },
         Refusal::Expired => plain(Reason::Expired),
-        Refusal::NotFinalized => {
-            pb::Refused { retry_after_nanos: RETRY_AFTER.as_nanos(), ..plain(Reason::NotFinalized) }
-        }
         Refusal::Unavailable => plain(Reason::Unavailable),
         Refusal::DiskFull => {
             pb::Refused { retry_after_nanos: DISK_FULL_RETRY.as_nanos(), ..plain(Reason::DiskFull) }
@@ -181,8 +177,7 @@ fn decode_refusal(wire: &pb::Refused) -> Refusal {
         }
         Reason::Expired => Refusal::Expired,
         Reason::DiskFull => Refusal::DiskFull,
-        Reason::NotFinalized => Refusal::NotFinalized,
-        Reason::Unavailable | Reason::Unspecified => Refusal::Unavailable,
+        Reason::Unavailable | Reason::NotFinalized | Reason::Unspecified => Refusal::Unavailable,
     }
 }
 

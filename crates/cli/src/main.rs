@@ -57,7 +57,7 @@ enum Command {
     Resume(resume::Args),
     /// Bring the data of an earlier release up to date: a stopped local cluster, or one node's folder.
     Migrate(migrate::Args),
-    /// Follow a rolling upgrade, and make it final.
+    /// Show which release each node runs.
     Upgrade(operate::upgrade::Args),
     /// Back up the ledger to a folder or to S3, once or continuously.
     Backup(backup::Args),

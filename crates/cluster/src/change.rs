@@ -29,6 +29,7 @@ pub struct Change {
     pub revoke: Vec<Revocation>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub write_offs: Vec<Fence>,
+    /// Only in a vote that an earlier release has saved.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub formats: Vec<Upgrade>,
 }
@@ -87,7 +88,8 @@ impl Change {
             .write_offs
             .iter()
             .map(|it| format!("begins generation {} of {} groups", it.generation, it.groups.len()));
-        let upgrades = self.formats.iter().map(|it| format!("finalizes {}", it.release));
+        let upgrades =
+            self.formats.iter().map(|it| format!("records the upgrade to {}", it.release));
         all.chain(fences).chain(upgrades).collect::<Vec<_>>().join(", ")
     }
 

@@ -27,7 +27,7 @@ pub struct ClusterFile {
     pub path: PathBuf,
     /// Random. Data folders and peers carry it, so that clusters cannot be mixed up.
     pub id: String,
-    /// Starts at 0 and rises with each change to the nodes, the pins or the credentials, and with each write-off or upgrade.
+    /// Starts at 0 and rises with each change to the nodes, the pins or the credentials, and with each write-off.
     pub epoch: u32,
     pub regions: u32,
     pub shards: u32,
@@ -38,7 +38,7 @@ pub struct ClusterFile {
     pub restored: Option<Restored>,
     #[serde(default)]
     pub settings: Settings,
-    /// See [`ClusterFile::format`].
+    /// See [`crate::Upgrade`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub formats: Vec<crate::Upgrade>,
     /// Three, or none when every master is an external NTP server.

@@ -17,10 +17,8 @@ const REMEMBERED: &str = "cluster-seen";
 #[derive(Clone, Debug, Default)]
 pub struct Roster {
     epoch: u32,
-    /// The epoch since which the cluster has had its format.
-    pub format_epoch: u32,
-    /// The last epoch that revoked a token, or 0. Peers are told of it from format 27.
-    pub revoked_in: Option<u32>,
+    /// The last epoch that revoked a token, or 0.
+    pub revoked_in: u32,
     digests: Vec<Digest>,
 }
 
@@ -90,10 +88,9 @@ impl ClusterFile {
             hash.update(format!("{}\n", node.identity()).as_bytes());
             *hash.clone().finish().as_ref().first_chunk().expect("a hash is longer")
         });
-        let format_epoch = self.formats.last().map_or(0, |it| it.epoch);
         let revoking = self.revocations.iter().filter(|it| it.token.is_some()).map(|it| it.epoch);
-        let revoked_in = (self.format() >= 27).then(|| revoking.max().unwrap_or(0));
-        Roster { epoch: self.epoch, format_epoch, revoked_in, digests: digests.collect() }
+        let revoked_in = revoking.max().unwrap_or(0);
+        Roster { epoch: self.epoch, revoked_in, digests: digests.collect() }
     }
 
     /// Fails if this copy has changed anything fixed since `earlier`, which `whose` has. A node with

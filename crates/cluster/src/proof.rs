@@ -13,12 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use meridian_model::{Format, NodeId};
+use meridian_model::NodeId;
 
 use crate::{ClusterFile, Error, Result, Signatory, Signature, Signer, Verifier};
 
-/// Nodes of earlier releases sign nothing.
-const SIGNED_FROM: Format = 27;
 const PREFIX: &str = "#signed ";
 /// Beside the newest epoch's signatures, a file keeps these at most. Checking an epoch means hashing the file.
 const OLDER_EPOCHS_MAX: usize = 32;
@@ -75,7 +73,7 @@ impl Followers {
 impl ClusterFile {
     /// Whether what follows this epoch must be proved.
     pub fn wants_proof(&self) -> bool {
-        self.secrets.is_some() && self.format() >= SIGNED_FROM
+        self.secrets.is_some()
     }
 
     /// A node's word that it has accepted this file's last epoch.

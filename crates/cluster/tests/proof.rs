@@ -119,20 +119,7 @@ fn signatures_do_not_pile_up_and_a_copy_that_is_too_old_for_them_goes_by_most_no
 }
 
 #[test]
-fn nothing_is_signed_or_must_be_until_the_upgrade_is_final() {
-    let (folder, mut base) = founded();
-    base.formats[0].format = 26;
-    let change = Change { formats: vec![Upgrade::to_this_release()], ..Change::default() };
-    let signer = base.secrets().unwrap().node_signer("node0").unwrap();
-    let vote = base.signed_vote((folder.path(), Some(&signer)), 1, Some(&change)).unwrap();
-    let finalized = base.with(&change).unwrap();
-    assert!(vote.signature.is_none() && takes(&base, &finalized));
-    assert!(!takes(&finalized, &finalized.with(&adding("thief")).unwrap()));
-}
-
-#[test]
-#[should_panic(expected = "it takes an epoch that nobody signed")]
-fn known_bug_a_copy_from_before_the_upgrade_was_finalized_takes_any_file() {
+fn a_copy_that_an_earlier_release_wrote_takes_no_unsigned_epoch() {
     let (_folder, mut old) = founded();
     old.formats[0].format = 26;
     assert!(

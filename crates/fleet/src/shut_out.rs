@@ -32,16 +32,20 @@ impl Survey<'_> {
         self.old_release().or_else(|| self.refused_certificate())
     }
 
-    fn old_release(&self) -> Option<String> {
-        let newest = self.needed_statuses().max_by_key(|it| it.1.format)?.1;
+    /// The nodes that answer and cannot talk to those of the newest format, and one of those.
+    pub fn outdated(&self) -> Option<(Vec<NodeId>, &NodeStatus)> {
+        let newest = self.needed_statuses().max_by_key(|it| it.1.format_max)?.1;
         let old = self.needed_statuses().filter(|it| it.1.format_max < newest.format);
-        let names = self.names(old.map(|it| it.0.into()).collect());
-        (!names.is_empty()).then(|| {
-            format!(
-                "The release on {names} is too old to serve beside {}. Install {} there.",
-                newest.name, newest.release
-            )
-        })
+        Some((Vec::from_iter(old.map(|it| it.0)), newest)).filter(|it| !it.0.is_empty())
+    }
+
+    fn old_release(&self) -> Option<String> {
+        let (old, NodeStatus { name, release, .. }) = self.outdated()?;
+        let names = self.names(old.into_iter().map(Into::into).collect());
+        Some(format!(
+            "The release on {names} is too old to serve beside {name}. Stop each, install \
+             {release} there, and run `meridian migrate`."
+        ))
     }
 
     fn refused_certificate(&self) -> Option<String> {

@@ -68,9 +68,8 @@ impl Peers {
         self.links.end_idle_streams(turn.now);
         self.links.draw_nonces(turn.now, turn.counter());
         self.links.flush_nonces(turn.config.mark_id, effects);
-        let format = meridian_protocol::wire::FormatTag::of(turn.config.topology.format);
         let (frames, bytes) =
-            self.links.flush(turn.now, format, time, fitness, self.health.health_report, effects);
+            self.links.flush(turn.now, time, fitness, self.health.health_report, effects);
         turn.counters.frames_sent += frames;
         turn.counters.frame_bytes_sent += bytes;
     }

@@ -410,7 +410,6 @@ impl Links {
     pub fn flush(
         &mut self,
         now: Monotonic,
-        format: wire::FormatTag,
         time: Time,
         fitness: Fitness,
         health_report: HealthReport,
@@ -440,7 +439,6 @@ impl Links {
             }
             link.ours.0 = link.ours.0.wrapping_add(1);
             let header = Header {
-                format,
                 from_boot: self.boot,
                 sequence: self.sequence,
                 heard: link.heard.1,
@@ -472,14 +470,7 @@ fn a_frame_counts_only_for_the_boot_that_its_sender_believes() {
     let frame_of = |links: &mut Links| {
         let mut effects = Vec::new();
         links.send(peer, &Message::Alive);
-        links.flush(
-            now,
-            wire::FormatTag::of(meridian_model::FORMAT),
-            Time::default(),
-            Fitness::Fit,
-            HealthReport::default(),
-            &mut effects,
-        );
+        links.flush(now, Time::default(), Fitness::Fit, HealthReport::default(), &mut effects);
         let [Effect::Send { frame, .. }] = &effects[..] else { panic!("one frame was filled") };
         Header::split(frame).unwrap().0
     };

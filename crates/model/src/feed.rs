@@ -104,7 +104,7 @@ pub struct Loss {
 }
 
 /// A page of the feed from here is empty. It leaves out the losses that were over before its timestamp, so that no
-/// reader can have come that far in the history which they took. It is sent only from format 27.
+/// reader can have come that far in the history which they took.
 pub const LOSSES_ACROSS: Position = Position::end_of(Timestamp::MAX);
 
 /// A digest of the [`Loss`]es of a partition's groups below some timestamp. Zero if they had none.

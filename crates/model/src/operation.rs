@@ -116,7 +116,7 @@ pub enum WalletStatus {
     Frozen,
     /// For good. A wallet closes only with nothing posted or held.
     Closed,
-    /// Since format 26. It lets a wallet be emptied and closed while others still try to pay it.
+    ///  It lets a wallet be emptied and closed while others still try to pay it.
     CreditsFrozen,
 }
 

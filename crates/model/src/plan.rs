@@ -57,7 +57,7 @@ pub enum Action {
 }
 
 impl Action {
-    /// Since format 27. Ends a hold for a wallet whose group has lost it, so that there is nothing to release.
+    ///  Ends a hold for a wallet whose group has lost it, so that there is nothing to release.
     pub const FORGO: Self = Self::Reserve(0);
 
     /// How much more of the wallet is held afterwards.

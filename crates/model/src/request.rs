@@ -132,8 +132,6 @@ pub enum Scan {
     Journal { after: Position },
     /// One wallet's postings, likewise.
     Statement { wallet: WalletId, after: Position },
-    /// Its postings below `before` and up to the scan's timestamp, newest first.
-    StatementBefore { wallet: WalletId, before: Position },
     /// The group's events, above `after` and up to the scan's timestamp.
     Feed { after: Position },
     /// One wallet's open holds, soonest to expire first. `after` is an expiry and a hold.
@@ -144,7 +142,7 @@ pub enum Scan {
     /// What another owner's commit at the scan's timestamp drew on this wallet's hold or transfer. A page of
     /// [`LEGS_MAX`] rows has it all.
     Draws { wallet: WalletId, by: Identity },
-    /// As `StatementBefore`, but only those above `after`.
+    /// One wallet's postings between these and up to the scan's timestamp, newest first.
     StatementBetween { wallet: WalletId, after: Position, before: Position },
 }
 
@@ -229,7 +227,6 @@ impl Scan {
     pub fn wallet(self) -> Option<WalletId> {
         match self {
             Self::Statement { wallet, .. }
-            | Self::StatementBefore { wallet, .. }
             | Self::StatementBetween { wallet, .. }
             | Self::Draws { wallet, .. }
             | Self::Holds { wallet, .. } => Some(wallet),
@@ -297,8 +294,8 @@ pub enum Reply {
         timestamp: Timestamp,
         found: Found,
     },
-    /// It is empty if the transfer has no outcome. `None` comes only before format 27: read the journal instead.
-    Reference(Option<Box<str>>),
+    /// It is empty if the transfer has no outcome.
+    Reference(Box<str>),
     /// In the order asked.
     Wallets(Vec<WalletState>),
     /// In the order asked.
@@ -352,8 +349,6 @@ pub enum Refusal {
         "the disks of a shard are nearly full, so it takes no new transfers or wallets; see `meridian status`"
     )]
     DiskFull,
-    #[error("the cluster takes this only after `meridian upgrade finalize`")]
-    NotFinalized,
     /// This caller has taken its share of the node, which may well have room for others.
     #[error("{0}")]
     OverLimit(Limit),
@@ -467,10 +462,10 @@ pub enum Invalid {
         #[borsh(skip)]
         why: &'static str,
     },
-    /// Since format 27, and only between nodes. The caller gets a refusal.
+    /// Only between nodes. The caller gets a refusal.
     #[error("too many captures, voids and refunds have originals of many legs")]
     OverLimit,
-    /// Since format 27, and only in a group's log. It stops copies of an opening, which get the first answer.
+    /// Only in a group's log. It stops copies of an opening, which get the first answer.
     #[error("the request has already opened {created} wallets")]
     AlreadyOpened { created: u32 },
 }

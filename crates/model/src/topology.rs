@@ -143,7 +143,6 @@ impl GroupPlacement {
 pub struct Topology {
     /// Rises with each change to the nodes or the placement.
     pub epoch: u32,
-    pub format: crate::Format,
     pub sharding: Sharding,
     /// Indexed by [`NodeId`].
     pub nodes: Vec<NodeInfo>,

@@ -21,8 +21,6 @@ pub struct Original {
     pub reserved: BTreeMap<WalletId, i64>,
     /// The same where it is more, because the wallet's group has lost a draw that still counts.
     pub over_reserved: BTreeMap<WalletId, i64>,
-    /// Whether the cluster's format has [`Action::FORGO`].
-    pub may_forgo: bool,
 }
 
 /// How much a planned operation takes of each wallet's leg in its original, if it is confirmed.
@@ -61,14 +59,7 @@ impl Original {
             currency: steps.get(at).map_or(currency, |step| step.currency),
         });
         let (reserved, over_reserved) = Default::default();
-        Some(Self {
-            legs: legs.collect(),
-            expiry,
-            drawn,
-            reserved,
-            over_reserved,
-            may_forgo: false,
-        })
+        Some(Self { legs: legs.collect(), expiry, drawn, reserved, over_reserved })
     }
 
     pub fn leg_count(&self) -> usize {
@@ -105,7 +96,7 @@ impl Original {
     /// The debits that have not been drawn, and of which nothing is reserved.
     pub(crate) fn lost_debits(&self) -> impl Iterator<Item = &ResolvedLeg> {
         let is_lost = |wallet| self.undrawn(wallet) > 0 && self.releasable(wallet) == 0;
-        self.legs.iter().filter(move |leg| self.may_forgo && leg.change < 0 && is_lost(leg.wallet))
+        self.legs.iter().filter(move |leg| leg.change < 0 && is_lost(leg.wallet))
     }
 
     pub(crate) fn is_settled(&self) -> bool {

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use meridian_backup::{Archive, Key, Location};
 use meridian_engine::{GroupStatus, Role};
-use meridian_model::{Format, GroupId, GroupPlacement, NodeId, Topology};
-use meridian_store::{ArchiveHealth, ObjectStore, Peers, STORED_CHUNK_BYTES};
-use meridian_time::{Span, Timestamp};
+use meridian_model::{GroupId, GroupPlacement, NodeId, Topology};
+use meridian_store::{ObjectStore, Peers, STORED_CHUNK_BYTES};
+use meridian_time::Span;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
@@ -18,8 +18,6 @@ use crate::Node;
 const PERIOD: Duration = Duration::from_secs(1);
 /// Each try reads and seals a part of every book that is due.
 const PERIOD_AFTER_FAILURE: Duration = Duration::from_secs(10);
-/// In earlier formats no node answers questions about the archive, so it is only read.
-const FIRST_FORMAT: Format = 27;
 
 /// It keeps the disks from growing. It is off unless asked for, since it needs an object store, and makes
 /// old history slower to read. Turn it on if history will outgrow the disks. See `journal/archive.md`.
@@ -69,10 +67,6 @@ impl Peers for Cluster {
         self.placement(group).wanted
     }
 
-    fn has_moved(&self, group: GroupId) -> bool {
-        !self.placement(group).former.is_empty()
-    }
-
     fn holders(&self, group: GroupId) -> Vec<NodeId> {
         self.placement(group).holders().collect()
     }
@@ -96,23 +90,6 @@ pub fn voters_in_service(me: NodeId, replica: &GroupStatus) -> Option<Vec<NodeId
     serves.then(|| replica.voters.clone())
 }
 
-/// Whether nodes keep their own copies of its objects.
-pub fn tends_archive(format: Format) -> bool {
-    format >= FIRST_FORMAT
-}
-
-impl Node {
-    pub(crate) fn archive_health(&self) -> ArchiveHealth {
-        let is_tended = tends_archive(self.cluster.load().format());
-        if is_tended { self.store.archive_health() } else { ArchiveHealth::default() }
-    }
-}
-
-/// Up to when history may leave the disk, if any may.
-pub fn archived_until(format: Format, past: Timestamp, age: Span) -> Option<Timestamp> {
-    tends_archive(format).then(|| past - age)
-}
-
 pub(crate) fn start(node: &Arc<Node>, options: ArchiveOptions) -> io::Result<()> {
     let ArchiveOptions { location, key, age } = options;
     let archive = Archive::new(location, key, &node.cluster.load().id, STORED_CHUNK_BYTES)?;
@@ -122,20 +99,14 @@ pub(crate) fn start(node: &Arc<Node>, options: ArchiveOptions) -> io::Result<()>
         runtime: Builder::new_current_thread().enable_time().build()?,
     };
     node.store.use_archive(Arc::new(Objects(archive)), Arc::new(cluster))?;
-    if !tends_archive(node.cluster.load().format()) {
-        tracing::warn!("the archive is only read until `meridian upgrade finalize`");
-    }
     let node = node.clone();
     let keep_archiving = move || {
         let mut next_try = Instant::now();
         loop {
             let (failures, now) = (node.store.stats().archive_failures, Instant::now());
-            let (format, past) = (node.cluster.load().format(), node.lanes.proved_past().time);
-            if tends_archive(format) {
-                node.store.tend_archive();
-            }
-            let until =
-                age.filter(|_| now >= next_try).and_then(|age| archived_until(format, past, age));
+            node.store.tend_archive();
+            let past = node.lanes.proved_past().time;
+            let until = age.filter(|_| now >= next_try).map(|age| past - age);
             until.inspect(|&until| node.store.archive_until(until));
             std::thread::sleep(PERIOD);
             if until.is_some() && node.store.stats().archive_failures > failures {

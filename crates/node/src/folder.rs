@@ -17,12 +17,7 @@ const PEERS_ASKED: usize = 3;
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
 
 pub fn label(cluster: &ClusterFile, node: NodeId) -> Label {
-    Label {
-        format: cluster.format(),
-        cluster: cluster.id.clone(),
-        node,
-        shape: cluster.shape_for(node),
-    }
+    Label { cluster: cluster.id.clone(), node, shape: cluster.shape_for(node) }
 }
 
 /// Brings the node's data folder up to date, and returns the format that it had. An empty one has none.

@@ -46,7 +46,7 @@ use meridian_timekeeper::Clock;
 /// The daemon's decisions that need no thread, clock or socket. The simulator runs them too.
 #[doc(hidden)]
 pub mod policy {
-    pub use crate::archive::{archived_until, tends_archive, voters_in_service};
+    pub use crate::archive::voters_in_service;
     pub use crate::crew::{
         GAUGING, LONG_ROUND, PASS_MAX, PASSES, Planner, Relief, SOCKETS, WEIGHING, Worker,
         choose_relief, is_flat_out, share_out,

@@ -195,14 +195,6 @@ impl Node {
         }
         current.check_successor(&next)?;
         next.check_release()?;
-        if next.format() > current.format() {
-            let relabelled = self.store.relabel(&crate::folder::label(&next, self.id));
-            relabelled.map_err(|error| meridian_cluster::Error::Io {
-                action: "relabel",
-                path: self.folder.clone(),
-                cause: std::io::Error::other(error),
-            })?;
-        }
         self.follow_masters(&current, &next)?;
         self.access.follow(&next);
         self.pass_on_revocations(next.epoch);

@@ -20,7 +20,7 @@
 use std::collections::BTreeMap;
 
 use meridian_links::Peers;
-use meridian_model::{Endpoint, Format, NodeId};
+use meridian_model::{Endpoint, NodeId};
 use meridian_protocol::ports::{Exclusion, ProvedPast, SavedTimeTrust};
 use meridian_protocol::wire::{ClockAnswer, ExclusionReport, Message, ShownExclusion};
 use meridian_protocol::{Turn, timing};
@@ -35,8 +35,6 @@ const PROBE_GAP: Span = Span::from_millis(250);
 const SILENCE_MIN: Span = timing::DROP_BEFORE_STOP;
 /// A drop goes ahead after so long, since a node that still hears the machine never excludes it.
 const DROP_DELAY_MAX: Span = Span::from_secs(5);
-/// The first that has [`Message::ShownExclusion`].
-const TELLING_FORMAT: Format = 27;
 
 #[derive(Default)]
 pub struct Excluding {
@@ -180,10 +178,9 @@ impl TimeOrder {
         if is_known { self.past.proved() } else { self.excluding.recalled_until }
     }
 
-    pub(crate) fn tell_exclusion(&self, turn: &Turn, peers: &mut Peers, to: Endpoint) {
+    pub(crate) fn tell_exclusion(&self, peers: &mut Peers, to: Endpoint) {
         if let Some(&shown) = self.excluding.shown.get(&to.node)
             && self.excluding.machine() == Some(shown.machine)
-            && turn.config.topology.format >= TELLING_FORMAT
         {
             peers.send(to, Message::ShownExclusion(shown));
         }

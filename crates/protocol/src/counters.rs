@@ -70,8 +70,6 @@ counters! {
     refused_unavailable
     /// Writes refused because their groups' disks lack room.
     refused_disk_full
-    /// Requests refused because they need an upgrade that is not finalized.
-    refused_not_finalized
     /// Captures, voids and refunds that were refused because their originals had too many legs.
     refused_wide_draws
 
@@ -98,8 +96,6 @@ counters! {
     frame_bytes_sent
     /// Frames and messages dropped because no sound lane could have sent them.
     frames_malformed
-    /// Frames dropped because their format is not one that the cluster uses.
-    frames_of_other_formats
     /// Replicas' messages dropped because their frame could not be shown to be fresh.
     frames_fenced
     /// Times a lane learned of a new start of a peer.
@@ -375,7 +371,6 @@ impl Counters {
             Refusal::BehindCaller { .. } => &mut self.refused_behind_caller,
             Refusal::Unavailable => &mut self.refused_unavailable,
             Refusal::DiskFull => &mut self.refused_disk_full,
-            Refusal::NotFinalized => &mut self.refused_not_finalized,
             // The node applies the other limits before the engine.
             Refusal::OverLimit(_) => &mut self.refused_wide_draws,
         }

@@ -12,15 +12,12 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use meridian_model::limits::{LEGS_PER_WEIGHT, Meter, Metered, SMALL_TRANSFER_LEGS};
-use meridian_model::{Format, Found, Identity, Invalid, WalletId};
+use meridian_model::{Found, Identity, Invalid, WalletId};
 use meridian_time::{Monotonic, Span};
 
 use crate::Turn;
 use crate::sizes::REQUESTS_MAX;
 use crate::wire::{Answer, TokenTag};
-
-/// The first that has [`Invalid::OverLimit`]. Until then such a request is told to come again.
-pub const OVER_LIMIT_FORMAT: Format = 27;
 
 const LIMIT: Meter = Metered::WideTransfer.limit();
 /// To read and plan so many legs is about as much work as to post one.
@@ -143,7 +140,9 @@ impl WideDraws {
 impl Turn {
     /// The answer to a lookup that is known to be over the limit, for which nothing need be read.
     pub fn refusal_of_lookup(&self, identity: Identity, token: TokenTag) -> Option<Answer> {
-        self.wide_lookups.refuses(token, identity, 0, self.now).then(|| self.over_limit())
+        self.wide_lookups
+            .refuses(token, identity, 0, self.now)
+            .then_some(Answer::Invalid(Invalid::OverLimit))
     }
 
     /// Charges a lookup for the legs in its answer, or else refuses it.
@@ -151,18 +150,11 @@ impl Turn {
         let Answer::Found(Found::Final(found)) = &answer else { return answer };
         let (identity, legs) = (found.0.identity, found.0.legs.len());
         if !self.wide_lookups.admits(token, identity, [0, legs], self.now) {
-            return self.over_limit();
+            return Answer::Invalid(Invalid::OverLimit);
         }
         let lanes = self.config.topology.nodes[usize::from(self.config.me.node)].lanes.into();
         self.wide_lookups.charge(token, identity.owner, [0, legs, legs], lanes, self.now);
         answer
-    }
-
-    fn over_limit(&self) -> Answer {
-        match self.config.topology.format {
-            OVER_LIMIT_FORMAT.. => Answer::Invalid(Invalid::OverLimit),
-            _ => Answer::Again,
-        }
     }
 }
 

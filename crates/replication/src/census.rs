@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use meridian_links::Peers;
-use meridian_model::{Endpoint, Format, GroupId, NodeId, NodeInfo};
+use meridian_model::{Endpoint, GroupId, NodeId, NodeInfo};
 use meridian_protocol::wire::Message;
 use meridian_protocol::{Turn, timing};
 use meridian_time::Monotonic;
@@ -23,8 +23,6 @@ use super::Replication;
 
 /// At a cold start every node asks every other, so in a larger cluster a question is repeated less often.
 const QUESTIONS_PER_ROUND: usize = 100;
-/// The first that has [`Message::MastersHeard`].
-const MASTERS_HEARD_FORMAT: Format = 27;
 
 #[derive(Default)]
 pub struct Census {
@@ -124,8 +122,7 @@ impl Replication {
         let topology = &turn.config.topology;
         let uncleared = self.uncleared_regions(turn, group).unwrap_or_default();
         let owes_masters = |peer: Endpoint| {
-            topology.format >= MASTERS_HEARD_FORMAT
-                && turn.region_of(peer.node).is_some_and(|it| uncleared.contains(&it))
+            turn.region_of(peer.node).is_some_and(|it| uncleared.contains(&it))
                 && !self.census.remembered.contains_key(&peer)
         };
         let differing = self
@@ -157,9 +154,7 @@ impl Replication {
             *first = asked;
         }
         let is_fresh = evidence.round_answered > first.1 || !evidence.masters_remember;
-        if topology.format >= MASTERS_HEARD_FORMAT
-            && let Some(epoch) = evidence.newest_epoch.filter(|_| is_fresh)
-        {
+        if let Some(epoch) = evidence.newest_epoch.filter(|_| is_fresh) {
             peers.send(
                 to,
                 Message::MastersHeard { epoch: evidence.masters_remember.then_some(epoch) },

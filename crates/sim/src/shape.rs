@@ -134,8 +134,6 @@ pub struct Shape {
     pub copy_delay: Span,
     /// The longest that a lane takes to notice an input, which is what makes batches.
     pub wake_delay: Span,
-    /// It begins in the format of the release before this one, until [`Fault::Finalize`](crate::Fault::Finalize).
-    pub is_upgrading: bool,
     /// With none, work takes no time, frames go straight to their end, and there are no clients.
     pub hardware: Option<Hardware>,
 }
@@ -166,7 +164,6 @@ impl Default for Shape {
             checkpoint_delay: millis(20),
             copy_delay: Span::ZERO,
             wake_delay: micros(50),
-            is_upgrading: false,
             hardware: None,
         }
     }
@@ -216,7 +213,6 @@ impl Shape {
             sync_delay: dice.scaled(micros(50), millis(10)),
             checkpoint_delay: dice.scaled(millis(1), millis(500)),
             wake_delay: dice.scaled(micros(5), micros(500)),
-            is_upgrading: false,
             hardware: None,
             // Where the log is short, a copy can outlast it.
             copy_delay: if unsaved_bytes <= 4_000 {
@@ -275,11 +271,7 @@ impl Shape {
             settings: Settings::default(),
             secure: false,
         };
-        let mut file = ClusterFile::found(Path::new(""), shape, Vec::new(), Vec::new(), nodes);
-        if self.is_upgrading {
-            file.formats[0].format = meridian_model::FORMAT_MIN;
-        }
-        file
+        ClusterFile::found(Path::new(""), shape, Vec::new(), Vec::new(), nodes)
     }
 
     pub(crate) fn node(&self, id: u16, region: u16) -> Node {

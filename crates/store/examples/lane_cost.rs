@@ -82,23 +82,11 @@ impl Cluster {
             revoked_in: None,
         };
         let (nodes, placement) = ((0..NODES).map(node).collect(), (0..groups).map(place).collect());
-        let topology = Arc::new(Topology {
-            format: meridian_model::FORMAT,
-            epoch: 0,
-            sharding,
-            nodes,
-            placement,
-            stripe: 3,
-        });
+        let topology = Arc::new(Topology { epoch: 0, sharding, nodes, placement, stripe: 3 });
         let start = |node: u16| {
             let (folder, label) = (
                 folder.join(node.to_string()),
-                Label {
-                    format: meridian_model::FORMAT,
-                    cluster: "c".into(),
-                    node,
-                    shape: String::new(),
-                },
+                Label { cluster: "c".into(), node, shape: String::new() },
             );
             Store::create(&folder, &label, Engine::<Disk>::founding_writes(&topology, node))
                 .unwrap();

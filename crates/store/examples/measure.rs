@@ -360,12 +360,7 @@ fn measure_load(args: &Args, store: &Store, lanes: &mut [Vec<Group>]) {
 fn main() {
     let args = Args::parse();
     std::fs::create_dir(&args.dir).expect("--dir names a new folder");
-    let label = Label {
-        format: meridian_model::FORMAT,
-        cluster: "measure".into(),
-        node: 0,
-        shape: String::new(),
-    };
+    let label = Label { cluster: "measure".into(), node: 0, shape: String::new() };
     let options = Options { filter_bytes: args.filter_mib << 20, ..Options::default() };
     let writes =
         (0..args.groups).map(|id| (id, LogWrite::State(ReplicaState::default()))).collect();

@@ -31,11 +31,6 @@ pub enum OpenError {
     )]
     UnknownFormat { folder: PathBuf, format: u32 },
     #[error(
-        "the data folder {folder} has format {format}, but the cluster file is from before that upgrade \
-         was finalized. Nothing was changed. Copy the newest cluster file from another node."
-    )]
-    StaleClusterFile { folder: PathBuf, format: u32 },
-    #[error(
         "the data folder {0} holds data but no readable label, so it may be another node's. \
          Nothing was changed. Keep it: it may hold the last good copy of some group. See the runbook."
     )]

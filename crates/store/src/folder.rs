@@ -10,16 +10,15 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use meridian_model::{FORMAT, FORMAT_MIN, Format, NodeId};
+use meridian_model::{FORMAT, Format, NodeId};
 
 use crate::OpenError;
 use crate::failure::{Outcome, is_damage};
 use crate::host::{Access, Host};
 use crate::log::LogFiles;
 
-/// Released formats that this code reads as they are. Their migration only renews the label, so that
-/// the older release refuses the folder once it may hold kinds of record which that cannot read.
-const MIGRATED_FORMATS: [u32; 1] = [24];
+/// That of the first release.
+const FIRST_FORMAT: Format = 24;
 const LABEL: &str = "label";
 const LABEL_COPY: &str = "label.copy";
 const DRAFT_LABEL: &str = "label.draft";
@@ -30,8 +29,6 @@ pub(crate) const QUARANTINE: &str = "quarantine";
 /// Whose data a folder holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Label {
-    /// The cluster's. A folder takes it on when it is opened or relabelled, and never goes back.
-    pub format: Format,
     pub cluster: String,
     pub node: NodeId,
     /// All else that the data would mean something different without, in words.
@@ -98,8 +95,7 @@ impl Folder {
     /// `fill` writes the first log. Until this returns, the folder counts as empty.
     pub fn format(&self, label: &Label, fill: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         assert!(!self.holds_data()?, "a folder that holds data is never formatted");
-        self.host
-            .write_synced(&self.path.join(DRAFT_LABEL), label.text(label.format).as_bytes())?;
+        self.host.write_synced(&self.path.join(DRAFT_LABEL), label.text(FORMAT).as_bytes())?;
         self.host.sync_folder(&self.path)?;
         self.make_empty_parts(fill)?;
         self.host.rename(&self.path.join(DRAFT_LABEL), &self.path.join(LABEL))?;
@@ -168,7 +164,7 @@ impl Folder {
             found.ok_or_else(unlabelled)
         };
         let format = field("format")?.parse().map_err(|_| unlabelled())?;
-        if !(FORMAT_MIN..=FORMAT).contains(&format) && !MIGRATED_FORMATS.contains(&format) {
+        if !(FIRST_FORMAT..=FORMAT).contains(&format) {
             return Err(OpenError::UnknownFormat { folder: self.path.clone(), format });
         }
         for (what, expected) in label.fields() {
@@ -178,16 +174,13 @@ impl Folder {
                 return Err(OpenError::Foreign { folder, what, found, expected });
             }
         }
-        if format > label.format {
-            return Err(OpenError::StaleClusterFile { folder: self.path.clone(), format });
-        }
         Ok(format)
     }
 
-    /// Changes nothing unless the folder is ours and needs no migration. Then it writes any label that is old or damaged.
+    /// Changes nothing unless the folder is ours and needs no migration. Then it writes any label that is damaged.
     pub fn check_label(&self, label: &Label) -> Result<(), OpenError> {
         match self.read_format(label)? {
-            FORMAT_MIN.. => self.write_labels(&label.text(label.format)),
+            FORMAT => self.write_labels(&label.text(FORMAT)),
             format => Err(OpenError::NeedsMigration { folder: self.path.clone(), format }),
         }
     }
@@ -198,7 +191,7 @@ impl Folder {
         let format = self.read_format(label)?;
         // Both are made sound first, so that one can stand in while the other is replaced.
         self.write_labels(&label.text(format))?;
-        self.write_labels(&label.text(label.format))?;
+        self.write_labels(&label.text(FORMAT))?;
         Ok(format)
     }
 
@@ -238,13 +231,7 @@ mod tests {
 
     #[test]
     fn no_mutation_of_a_label_is_accepted() {
-        let text = Label {
-            format: meridian_model::FORMAT,
-            cluster: "c-1".into(),
-            node: 7,
-            shape: "s".into(),
-        }
-        .text(FORMAT);
+        let text = Label { cluster: "c-1".into(), node: 7, shape: "s".into() }.text(FORMAT);
         assert!(checked_body(text.as_bytes()).is_some());
         for mutant in mutations(text.as_bytes(), 5_000) {
             assert_eq!(checked_body(&mutant), None);

@@ -77,7 +77,7 @@ struct Open {
     copies: Arc<Throttle>,
     restored: RestoreRecord,
     /// Last, so that the lock outlasts all the rest.
-    folder: Arc<Folder>,
+    _folder: Arc<Folder>,
 }
 
 impl Open {
@@ -157,22 +157,10 @@ impl Store {
             format(&folder, label, Vec::new())?;
         }
         folder.check_label(label)?;
-        Self::recover(&folder, label, options).map_err(|error| folder.failed(error))
+        Self::recover(&folder, options).map_err(|error| folder.failed(error))
     }
 
-    /// Takes on the label's format. Once this returns, a release that lacks it refuses the folder.
-    pub fn relabel(&self, label: &Label) -> Result<(), OpenError> {
-        self.0.folder.check_label(label)?;
-        self.0.log.raise_format(label.format);
-        self.0.services.runs.raise_format(label.format);
-        Ok(())
-    }
-
-    fn recover(
-        folder: &Arc<Folder>,
-        label: &Label,
-        options: Options,
-    ) -> io::Result<(Store, Vec<Stored<Book>>)> {
+    fn recover(folder: &Arc<Folder>, options: Options) -> io::Result<(Store, Vec<Stored<Book>>)> {
         let host = &folder.host;
         let (counters, closing) = (Arc::<Counters>::default(), Arc::new(Closing::on(&**host)));
         folder.sync_names()?;
@@ -200,8 +188,6 @@ impl Store {
             closing.clone(),
         )?;
         let reserve = Reserve::new(options.log_bytes, log.file_bytes());
-        log.raise_format(label.format);
-        runs.raise_format(label.format);
         runs.keep_free(reserve.floor_bytes);
         let services = Arc::new(Services {
             host: host.clone(),
@@ -237,7 +223,7 @@ impl Store {
             chores,
             copies,
             restored,
-            folder: folder.clone(),
+            _folder: folder.clone(),
         };
         let store = Store(Arc::new(open));
         let stored = load_books(&store.0.services, replicas)?;
@@ -355,17 +341,15 @@ impl Store {
         self.0.services.runs.bucket.archived_until()
     }
 
-    /// Starts moving the runs that have nothing above `until` to the archive. Only for a cluster of format
-    /// 27 or later. It is to be called again and again, which also retries what has failed.
+    /// Starts moving the runs that have nothing above `until` to the archive. It is to be called again and
+    /// again, which also retries what has failed.
     pub fn archive_until(&self, until: Timestamp) {
         self.0.services.runs.bucket.note_archived_elsewhere(until);
         self.shelves().iter().for_each(|shelf| shelf.archive_until(until));
     }
 
-    /// Goes on copying, scrubbing and mending this node's objects. It is to be called once a second, and
-    /// likewise only from format 27.
+    /// Goes on copying, scrubbing and mending this node's objects. It is to be called once a second.
     pub fn tend_archive(&self) {
-        self.0.services.runs.bucket.is_tended.store(true, std::sync::atomic::Ordering::Relaxed);
         let shelves = self.shelves();
         shelves.iter().for_each(Shelf::secure_objects);
         self.0.services.seek_readers(&shelves);

@@ -195,7 +195,7 @@ fn back_up(args: Args) -> Result<()> {
         let client = Client::new(&cluster, Options { role: Role::Auditor, ..Options::default() })?;
         let source = Cluster {
             sharding: cluster.sharding(),
-            format: cluster.format(),
+            format: meridian_model::FORMAT,
             id: cluster.id,
             client,
         };

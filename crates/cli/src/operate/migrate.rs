@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use meridian_cluster::{ClusterFile, FILE_NAME, LocalLayout};
 use meridian_fleet::running;
-use meridian_model::{FORMAT, Format};
+use meridian_model::FORMAT;
 use serde::Serialize;
 
 use crate::common::{Output, Usage};
@@ -42,22 +42,19 @@ struct Folder {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (format, nodes) = match (&args.dir, &args.cluster, &args.name) {
+    let nodes = match (&args.dir, &args.cluster, &args.name) {
         (Some(folder), ..) => {
             let cluster = ClusterFile::load(folder.join(FILE_NAME))?;
-            (cluster.format(), migrate_local_cluster(&cluster, folder)?)
+            migrate_local_cluster(&cluster, folder)?
         }
         (None, Some(file), Some(name)) => {
             let cluster = ClusterFile::load(file)?;
-            (cluster.format(), vec![migrate_node(&cluster, name)?])
+            vec![migrate_node(&cluster, name)?]
         }
         _ => bail!(Usage("give --dir, or else --cluster and --name".to_owned())),
     };
-    args.output.print(&Report { format, nodes }, |report| {
-        let folders = report.nodes.iter().map(|it| it.describe(format));
-        let next =
-            "Once the cluster serves, `meridian upgrade finalize` turns on the newest features.";
-        folders.chain((format < FORMAT).then(|| next.into())).collect::<Vec<_>>().join("\n")
+    args.output.print(&Report { format: FORMAT, nodes }, |report| {
+        report.nodes.iter().map(Folder::describe).collect::<Vec<_>>().join("\n")
     })
 }
 
@@ -81,12 +78,12 @@ fn migrate_node(cluster: &ClusterFile, name: &str) -> Result<Folder> {
 }
 
 impl Folder {
-    fn describe(&self, format: Format) -> String {
+    fn describe(&self) -> String {
         let (name, folder) = (&self.name, self.data_dir.display());
         match self.was {
             None => format!("{name}: {folder} holds no data"),
-            Some(was) if was == format => format!("{name}: {folder} is up to date"),
-            Some(was) => format!("{name}: {folder} had format {was}, and now has {format}"),
+            Some(was) if was == FORMAT => format!("{name}: {folder} is up to date"),
+            Some(was) => format!("{name}: {folder} had format {was}, and now has {FORMAT}"),
         }
     }
 }

@@ -1,18 +1,18 @@
-//! `meridian upgrade status` and `finalize`. Finalizing is a new epoch of the cluster file.
+//! `meridian upgrade status`: each node's release, and the next step.
 
-use anyhow::{Result, bail, ensure};
-use meridian_cluster::{Change, ClusterFile, Upgrade};
+use anyhow::Result;
+use meridian_cluster::ClusterFile;
 use meridian_fleet::{Canvass, Surveyor};
 use meridian_model::{FORMAT, Format, RELEASE};
 use serde::Serialize;
-use serde_json::json;
 
-use super::token::{Common, publish};
+use super::token::Common;
 use crate::common::table;
 
 #[derive(clap::Args)]
-#[command(after_help = "Install the new release on one node at a time, and then finalize. \
-                        Until you do, any node can go back to the old release.")]
+#[command(after_help = "A release of the same format is installed on one node at a time. For a \
+                        new format, stop all nodes, run `meridian migrate` on each host, and \
+                        start them again.")]
 pub struct Args {
     #[command(subcommand)]
     command: Command,
@@ -24,18 +24,12 @@ pub struct Args {
 enum Command {
     /// Show each node's release, and the next step.
     Status,
-    /// Turn on what this release adds. No node can go back afterwards.
-    Finalize {
-        /// Nodes that are down, or on a hung disk. They will need this release before they can serve again.
-        #[arg(long, value_name = "NODES", value_delimiter = ',')]
-        without: Vec<String>,
-    },
 }
 
 #[derive(Serialize)]
 struct Report {
-    /// The one that is in force.
-    format: Format,
+    /// The newest that a node serves in.
+    format: Option<Format>,
     nodes: Vec<NodeReport>,
     next_step: String,
 }
@@ -45,32 +39,15 @@ struct Report {
 struct NodeReport {
     name: String,
     release: Option<String>,
-    /// The one that it follows, and the newest that its release has.
+    /// The one that it serves in, and that of its release.
     format: Option<Format>,
     format_max: Option<Format>,
-    #[serde(skip)]
-    has_hung_disk: bool,
 }
 
-pub fn run(Args { command, common }: Args) -> Result<()> {
-    let canvass = Canvass::of(&common.load_file()?)?;
-    let (format, nodes) = (canvass.newest.format(), survey(&canvass.newest)?);
-    let Command::Finalize { without } = command else {
-        let report = Report { format, next_step: next_step(format, &nodes), nodes };
-        return common.output().print(&report, describe);
-    };
-    canvass.newest.check_release()?;
-    without.iter().try_for_each(|name| canvass.newest.node(name).map(drop))?;
-    let epoch = if format == FORMAT {
-        canvass.spread()?;
-        canvass.newest.epoch
-    } else {
-        check_ready(&nodes, &without)?;
-        let formats = vec![Upgrade::to_this_release()];
-        publish(canvass, &Change { formats, ..Change::default() })?
-    };
-    let result = json!({ "format": FORMAT, "release": RELEASE, "epoch": epoch });
-    common.output().print(&result, |_| format!("The cluster has format {FORMAT}, of {RELEASE}."))
+pub fn run(Args { command: Command::Status, common }: Args) -> Result<()> {
+    let nodes = survey(&Canvass::of(&common.load_file()?)?.newest)?;
+    let format = nodes.iter().filter_map(|it| it.format).max();
+    common.output().print(&Report { format, next_step: next_step(&nodes), nodes }, describe)
 }
 
 fn survey(cluster: &ClusterFile) -> Result<Vec<NodeReport>> {
@@ -85,7 +62,6 @@ fn survey(cluster: &ClusterFile) -> Result<Vec<NodeReport>> {
                 .map(|it| if it.release.is_empty() { "0.1.0" } else { &it.release }.into()),
             format: status.map(|it| it.format),
             format_max: status.map(|it| it.format_max),
-            has_hung_disk: status.is_some_and(|it| it.disk_hung),
         }
     });
     Ok(nodes.collect())
@@ -96,60 +72,46 @@ fn names(nodes: &[NodeReport], is_chosen: impl Fn(&NodeReport) -> bool) -> Optio
     (!chosen.is_empty()).then(|| chosen.join(", "))
 }
 
-/// This only keeps nodes in service. One that has the old release after all is shut out, and harms nothing.
-fn check_ready(nodes: &[NodeReport], without: &[String]) -> Result<()> {
-    if let Some(old) = names(nodes, |it| it.format_max.is_some_and(|max| max < FORMAT)) {
-        bail!("nothing was changed: install {RELEASE} on {old} first");
+fn next_step(nodes: &[NodeReport]) -> String {
+    fn rank(format: Format, release: &str) -> (Format, Vec<u32>) {
+        (format, release.split('.').map_while(|it| it.parse().ok()).collect())
     }
-    if let Some(hung) = names(nodes, |it| it.has_hung_disk && !without.contains(&it.name)) {
-        bail!(
-            "nothing was changed, since the disk of {hung} hangs, and a node is shut out until it has \
-             saved the change. Mend each, or name it with --without"
-        );
+    let running = nodes.iter().filter_map(|it| it.format_max.zip(it.release.as_deref()));
+    if running.clone().next().is_none() {
+        return "No node answers.".into();
     }
-    let silent = names(nodes, |it| it.release.is_none() && !without.contains(&it.name));
-    ensure!(
-        silent.is_none(),
-        "nothing was changed, since {} did not answer. Start each on {RELEASE}, or name it with --without",
-        silent.unwrap_or_default()
-    );
-    Ok(())
-}
-
-fn next_step(format: Format, nodes: &[NodeReport]) -> String {
-    let newest = nodes.iter().filter_map(|it| it.format_max.zip(it.release.as_ref())).max();
-    let Some((format_max, release)) = newest else { return "No node answers.".into() };
-    let is_old = |it: &NodeReport| it.format_max.is_some_and(|max| max < format_max);
-    if let Some(old) = names(nodes, is_old) {
+    let newest = running.chain([(FORMAT, RELEASE)]).max_by_key(|it| rank(it.0, it.1));
+    let (format, release) = newest.expect("this release is among them");
+    if let Some(old) = names(nodes, |it| it.format_max.is_some_and(|max| max < format)) {
+        format!("Stop {old}, install {release}, run `meridian migrate` for each, and start them.")
+    } else if let Some(old) = names(nodes, |it| it.release.as_ref().is_some_and(|it| it != release))
+    {
         format!("Install {release} on {old}, one node at a time.")
     } else if let Some(silent) = names(nodes, |it| it.release.is_none()) {
         format!("Start {silent} on {release}.")
-    } else if format < format_max {
-        format!("Run `meridian upgrade finalize` with {release}. Until then a node can go back.")
     } else {
         "No upgrade is under way.".into()
     }
 }
 
-fn describe(Report { format, nodes, next_step }: &Report) -> String {
+fn describe(Report { nodes, next_step, .. }: &Report) -> String {
     let row = |it: &NodeReport| {
-        let [now, max] =
-            [it.format, it.format_max].map(|it| it.map_or("-".into(), |it| it.to_string()));
-        [it.name.clone(), it.release.clone().unwrap_or("no answer".into()), now, max]
+        let format = it.format.map_or("-".into(), |it| it.to_string());
+        [it.name.clone(), it.release.clone().unwrap_or("no answer".into()), format]
     };
-    let rows = table(["NODE", "RELEASE", "FORMAT", "NEWEST FORMAT"], nodes.iter().map(row));
-    format!("{rows}\n\nThe cluster has format {format}. {next_step}")
+    format!("{}\n\n{next_step}", table(["NODE", "RELEASE", "FORMAT"], nodes.iter().map(row)))
 }
 
 #[test]
-fn an_upgrade_is_not_finalized_beside_a_hung_disk_unless_its_node_is_named() {
-    let check = |has_hung_disk, without: &[String]| {
-        let (name, release, format) = ("node2".into(), Some(RELEASE.into()), Some(FORMAT));
-        check_ready(
-            &[NodeReport { name, release, format, format_max: format, has_hung_disk }],
-            without,
-        )
+fn releases_of_one_format_roll_and_another_format_takes_a_restart() {
+    let step = |format, release: &str| {
+        let node = |name: &str, format, release: &str| {
+            let (release, format) = (Some(release.into()), Some(format));
+            NodeReport { name: name.into(), release, format, format_max: format }
+        };
+        next_step(&[node("a", FORMAT, RELEASE), node("b", format, release)])
     };
-    assert!(check(true, &[]).unwrap_err().to_string().contains("the disk of node2 hangs"));
-    assert!(check(true, &["node2".into()]).is_ok() && check(false, &[]).is_ok());
+    assert_eq!(step(FORMAT, RELEASE), "No upgrade is under way.");
+    assert_eq!(step(FORMAT, "0.10.0"), "Install 0.10.0 on a, one node at a time.");
+    assert!(step(FORMAT - 1, "0.4.0").starts_with("Stop b, install"));
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use meridian_api::pb::{GetClusterFileReply, GetClusterFileRequest};
 use meridian_client::{Client, Courier, Options, Role};
-use meridian_cluster::{Address, ClusterFile, Upgrade};
-use meridian_fleet::{Goal, PATIENCE, block_on, disk};
+use meridian_cluster::{Address, ClusterFile};
+use meridian_fleet::{Goal, PATIENCE, block_on};
 use meridian_model::ReadAt;
 use meridian_model::feed::Query;
 use meridian_time::Timestamp;
@@ -22,8 +22,8 @@ use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Identity, Server, ServerTlsConfig};
 use tonic::{Request, Response, Status};
 
-use crate::harness::{Cluster, eventually, transfer};
-use crate::hosts::{Hosts, OPERATOR, layout};
+use crate::harness::{eventually, transfer};
+use crate::hosts::{Hosts, OPERATOR};
 use crate::revocations::with_one_payment;
 
 const BRIEF: Duration = Duration::from_secs(2);
@@ -200,31 +200,4 @@ fn known_bug_a_missed_revocation_stops_a_node_that_reaches_only_peer_ports() {
         pays_by_node2(hosts, 3)
     };
     assert!(has_paid, "a valid token cannot pay");
-}
-
-#[test]
-#[should_panic(expected = "a hung disk shuts its node out")]
-fn known_bug_a_disk_that_hangs_as_the_upgrade_is_finalized_shuts_its_node_out() {
-    let has_paid = {
-        let mut cluster = Cluster::create(&layout(1));
-        let formats = vec![Upgrade { epoch: 0, format: 26, release: "0.3.0".into() }];
-        ClusterFile { formats, ..cluster.fleet.cluster().clone() }.save().unwrap();
-        cluster.fleet.reload().unwrap();
-        for node in ["node0", "node1", "node2"] {
-            disk::erase(&cluster.fleet.data_dir(node).unwrap()).unwrap();
-        }
-        cluster.fleet.format_founders().unwrap();
-        let hosts = Hosts::start_from(cluster);
-        hosts.cluster.open(2, 100);
-        // The first write to hang is that of the new file.
-        let lock = std::fs::File::create(hosts.file("node2").path.with_extension("lock")).unwrap();
-        lock.lock().unwrap();
-        eventually("node2 serves", || pays_by_node2(&hosts, 1));
-        assert!(hosts.run(OPERATOR, "upgrade finalize").succeeds().contains("format 27"));
-        let has_paid = pays_by_node2(&hosts, 2);
-        drop(lock);
-        eventually("node2 serves once it has saved the file", || pays_by_node2(&hosts, 3));
-        has_paid
-    };
-    assert!(has_paid, "a hung disk shuts its node out");
 }

@@ -32,7 +32,7 @@ fn commands_take_no_token_to_a_revoked_nodes_address() {
     assert!(old_host.accept().is_err(), "`bench` called the revoked node");
     block_on(hosts.client(OPERATOR).sicken_disk(2, Default::default())).unwrap_err();
     assert!(old_host.accept().is_err(), "a client called the revoked node");
-    for line in ["status --wait whole", "token revoke payer", "cert status", "upgrade finalize"] {
+    for line in ["status --wait whole", "token revoke payer", "cert status", "upgrade status"] {
         hosts.run(OPERATOR, line).succeeds();
         assert!(old_host.accept().is_err(), "`{line}` called the revoked node");
     }

@@ -187,24 +187,9 @@ fn a_migrated_cluster_gives_the_release_s_answers_from_the_archive() {
     ];
     released.fleet.reload().and_then(|()| released.fleet.up()).unwrap();
     released.fleet.wait_for(Goal::Whole).unwrap();
-    assert!(!store.exists());
-    released.run("upgrade finalize").succeeds();
     eventually("the release's runs have left", || !runs.iter().any(|run| run.exists()));
     released.assert_whole();
     assert!(store.exists());
-}
-
-#[test]
-fn a_newer_request_is_refused_until_the_upgrade_is_final() {
-    let mut released = Released::unpack(24);
-    meridian(&format!("migrate --dir {}", released.dir().display())).succeeds();
-    released.fleet.reload().and_then(|()| released.fleet.up()).unwrap();
-    let freeze = "wallet set 5000000 --freeze credits --id 1";
-    released.run("open 5000000-5000001 --currency EUR --balance 10").succeeds();
-    released.run(&format!("{freeze} --timeout 3s")).fails(1, "upgrade finalize");
-    released.run("upgrade finalize").succeeds();
-    released.run(freeze).succeeds();
-    released.run("transfer --id 2 5000000:1 5000001:-1").fails(1, "frozen");
 }
 
 /// Its replicas were copied from one another, and so name the same objects.
@@ -218,10 +203,7 @@ fn a_cluster_of_format_26_opens_whole_with_its_archive_and_each_replica_gets_its
     ];
     let shared = crate::archive::objects(&store);
     assert!(!shared.is_empty());
-    released.assert_whole();
-    assert_eq!(crate::archive::objects(&store), shared);
-
-    released.run("upgrade finalize").succeeds();
+    meridian(&format!("migrate --dir {}", released.dir().display())).succeeds();
     released.assert_whole();
     released.fleet.kill_all().unwrap();
     shared.iter().for_each(|object| std::fs::remove_file(object).unwrap());

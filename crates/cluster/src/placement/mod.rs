@@ -104,7 +104,6 @@ impl<'a> Placer<'a> {
         });
         let topology = Topology {
             epoch: cluster.epoch,
-            format: cluster.format(),
             sharding: cluster.sharding(),
             nodes: nodes.collect(),
             placement: vec![GroupPlacement::default(); cluster.groups as usize],

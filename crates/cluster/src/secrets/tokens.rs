@@ -6,7 +6,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use meridian_model::{Format, NodeId, WalletId};
+use meridian_model::{NodeId, WalletId};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,6 @@ use crate::{Change, ClusterFile};
 const PREFIX: &str = "mrd_";
 const NAME_BYTES_MAX: usize = 64;
 const RANGES_MAX: usize = 1_000;
-/// Earlier releases cannot read `owners`, so until then a token may name any.
-const OWNERS_FROM: Format = 27;
 
 /// What one token may do.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -189,11 +187,6 @@ impl ClusterFile {
         self.revocations.iter().filter_map(|it| it.token.as_deref()).collect()
     }
 
-    /// Whether a token with a list of debits is kept to the owners that it may debit or was granted.
-    pub fn limits_owners(&self) -> bool {
-        self.format() >= OWNERS_FROM
-    }
-
     /// A write-off that has since made the node a survivor has need of it again.
     pub fn is_node_revoked(&self, node: NodeId) -> bool {
         self.node_revoked_in(node).is_some()
@@ -226,11 +219,6 @@ impl ClusterFile {
         let (mut names, mut hashes) = (BTreeSet::new(), BTreeSet::new());
         for grant @ Grant { name, .. } in &self.tokens {
             grant.check(self.epoch)?;
-            if !grant.owners.is_empty() && !self.limits_owners() {
-                return Err(format!(
-                    "the token `{name}` lists owners, which takes `meridian upgrade finalize` first"
-                ));
-            }
             if !names.insert(name) {
                 return Err(format!(
                     "there has already been a token `{name}`; choose another name"

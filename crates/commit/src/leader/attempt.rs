@@ -7,9 +7,7 @@ use meridian_model::feed::BACKDATED_MAX;
 use meridian_model::{Endpoint, GroupId, Invalid, Outcome, Sharding, Transfer};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::terms::may_have_lost_entries;
-use meridian_protocol::wire::{
-    AttemptId, LedgerMessage, Prepare, PrepareHead, SHARED_FORMAT, Trace, digest,
-};
+use meridian_protocol::wire::{AttemptId, LedgerMessage, Prepare, PrepareHead, Trace, digest};
 use meridian_time::{Monotonic, Span, Timestamp};
 use smallvec::SmallVec;
 
@@ -291,7 +289,6 @@ impl Attempt {
             plan: underway.transfer.plan_for(to.group, sharding),
         });
         if let Some(plan) = &mut row.plan
-            && lane.turn.config.topology.format >= SHARED_FORMAT
             && underway.transfer.needs_note(to.group, sharding)
         {
             plan.draw.get_or_insert_with(|| underway.transfer.clone());

@@ -311,7 +311,7 @@ impl<B: Book> Leader<'_, B> {
                 let transfer = underway.transfer.clone();
                 let decision = Decision { transfer, outcome, attempt: serial };
                 let is_late = self.leadership.floor - outcome.timestamp >= BACKDATED_MAX;
-                if is_late && self.lane.turn.config.topology.format >= 27 {
+                if is_late {
                     vec![Record::LateDecline { stamp: attempt.stamp, decision }]
                 } else {
                     vec![Record::Decline(decision)]

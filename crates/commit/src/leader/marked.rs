@@ -11,7 +11,7 @@ use meridian_model::{
     Endpoint, Expiry, Found, GroupId, Identity, Leg, Position, StatementLine, Verdict,
 };
 use meridian_protocol::ports::{Book, Decision};
-use meridian_protocol::wire::{AgreementMessage, Answer, LegsQuestion, SHARED_FORMAT};
+use meridian_protocol::wire::{AgreementMessage, Answer, LegsQuestion};
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rand::Rng;
@@ -43,7 +43,6 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn is_marked(&self, decision: &Decision) -> bool {
         self.ledger.state.agreement.lacks_legs(decision)
             && decision.outcome.verdict == Verdict::Confirmed
-            && self.lane.turn.config.topology.format >= SHARED_FORMAT
     }
 
     pub(super) fn look_up_marked(&mut self, caller: Caller, decision: &Decision) {
@@ -136,8 +135,6 @@ impl<B: Book> Leader<'_, B> {
 
     /// Before the commit's own record, so that no log has that without this.
     pub(super) fn log_late_posting(&mut self, position: Position) {
-        if self.lane.turn.config.topology.format >= SHARED_FORMAT {
-            self.leadership.log_agreement(AgreementRecord::PostedLate(position));
-        }
+        self.leadership.log_agreement(AgreementRecord::PostedLate(position));
     }
 }

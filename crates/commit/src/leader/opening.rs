@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use meridian_model::{Format, Invalid, OPEN_WALLETS_MAX, Terms, WalletId};
+use meridian_model::{Invalid, OPEN_WALLETS_MAX, Terms, WalletId};
 use meridian_protocol::Caller;
 use meridian_protocol::ports::{Book, Config};
 use meridian_protocol::wire::Answer;
@@ -15,8 +15,6 @@ use crate::ledger::Record;
 const OPENINGS_MAX: usize = 128;
 const WALLETS_MAX: usize = 16 * OPEN_WALLETS_MAX;
 const PREFETCH_AHEAD: usize = 16;
-/// The first that has [`Invalid::AlreadyOpened`].
-const ALREADY_OPENED_FORMAT: Format = 27;
 
 /// The openings that are proposed or rejected, but not applied, oldest first, each with its wallets sorted.
 #[derive(Default)]
@@ -142,15 +140,13 @@ impl<B: Book> Leader<'_, B> {
             });
             self.leadership
                 .log_then(&Record::Open { stamp, terms, wallets }, RareAfterCommit::Opened);
-            if self.lane.turn.config.topology.format >= ALREADY_OPENED_FORMAT {
-                let (serial, why) = (self.next_serial(), Invalid::AlreadyOpened { created });
-                self.leadership.attach(&Record::Reject {
-                    serial,
-                    stamp: asked_at,
-                    call: caller.call,
-                    why,
-                });
-            }
+            let (serial, why) = (self.next_serial(), Invalid::AlreadyOpened { created });
+            self.leadership.attach(&Record::Reject {
+                serial,
+                stamp: asked_at,
+                call: caller.call,
+                why,
+            });
         }
         self.leadership
             .log_then(&Record::Close(stamp), RareAfterCommit::Answer(caller, stamp, opened));

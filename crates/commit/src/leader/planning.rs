@@ -17,7 +17,6 @@ use meridian_model::{
 };
 use meridian_money::{Original, Planned};
 use meridian_protocol::ports::Book;
-use meridian_protocol::wide_draws::OVER_LIMIT_FORMAT;
 use meridian_protocol::wire::{
     Answer, AttemptId, LedgerMessage, PlanAnswer, PlanRequest, Prepare, TokenTag,
 };
@@ -25,7 +24,6 @@ use meridian_protocol::{Turn, timing};
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use super::hashing::{IdentityMap, identity_map};
-use super::reservations::REPORT_FORMAT;
 use super::tables::shrink_after_burst;
 use super::{Leader, Leadership, LookupError, RareAfterCommit};
 use crate::ledger::Record;
@@ -186,10 +184,7 @@ impl<B: Book> Leader<'_, B> {
     ) -> Result<Planned, LookupError> {
         let Turn { ref config, now, ref wide_draws, .. } = *self.lane.turn;
         let lanes = config.topology.nodes[usize::from(config.me.node)].lanes.into();
-        let over_limit = match config.topology.format {
-            OVER_LIMIT_FORMAT.. => LookupError::Invalid(Invalid::OverLimit),
-            _ => LookupError::NotYet,
-        };
+        let over_limit = LookupError::Invalid(Invalid::OverLimit);
         let plan =
             |found| meridian_money::plan(request, currency, found).map_err(LookupError::Invalid);
         let Some(original) = request.original() else { return plan(None) };
@@ -256,7 +251,6 @@ impl<B: Book> Leader<'_, B> {
         self.ledger.read_reserved(&mut found, placed).or(Err(LookupError::NotYet))?;
         let reported = self.leadership.reservations.reported(placed.identity);
         found.reserved.extend(reported.into_iter().flatten());
-        found.may_forgo = self.lane.turn.config.topology.format >= REPORT_FORMAT;
         Ok(found)
     }
 

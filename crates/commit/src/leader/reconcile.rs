@@ -14,7 +14,7 @@ use meridian_links::Sent;
 use meridian_model::{GroupId, Identity, Position, Transfer};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_lost_entries;
-use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing, SHARED_FORMAT};
+use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing};
 
 use super::agreement::PATIENCE;
 use super::lost_legs::SharedQuestions;
@@ -161,10 +161,8 @@ impl<B: Book> Leader<'_, B> {
         }
         let page = next.map(|cursor| Listing { cursor, ..asked });
         let page = page.map(|listing| (listing, self.ask_for_page(peer, listing)));
-        if page.is_none() && self.lane.turn.config.topology.format >= SHARED_FORMAT {
+        if page.is_none() {
             self.begin_shared_list(peer, asked);
-        } else if page.is_none() {
-            self.leadership.log_agreement(AgreementRecord::Reconciled { peer, round: asked.round });
         }
         self.leadership.lists.pages.insert(peer, page);
     }

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::{Action, Format, Identity, Kind, Plan, Reason, Transfer, WalletId};
+use meridian_model::{Action, Identity, Kind, Plan, Reason, Transfer, WalletId};
 use meridian_money::Planned;
 use meridian_protocol::ports::{Book, Safeguard, Unreadable};
 use meridian_protocol::timing;
@@ -23,9 +23,6 @@ use super::planning::Draw;
 use super::tables::shrink_after_burst;
 use super::{Leader, Leadership};
 use crate::ledger::AgreementRecord;
-
-/// The first that has [`AgreementMessage::Reserved`]. Until then a draw that needs a report waits.
-pub(super) const REPORT_FORMAT: Format = 27;
 
 /// How much more of each wallet is held, or for a report, how much is.
 type Amounts = BTreeMap<WalletId, i64>;
@@ -90,9 +87,7 @@ impl Leadership {
 impl<B: Book> Leader<'_, B> {
     /// Once in a tenure, since only release 0.3.0 has made such reservations.
     pub(super) fn log_overreleased(&mut self) {
-        if self.lane.turn.config.topology.format < REPORT_FORMAT
-            || std::mem::replace(&mut self.leadership.reservations.has_logged_overreleased, true)
-        {
+        if std::mem::replace(&mut self.leadership.reservations.has_logged_overreleased, true) {
             return;
         }
         let book = &self.ledger.book;
@@ -166,7 +161,7 @@ impl<B: Book> Leader<'_, B> {
             undecided.push(change);
             return true;
         }
-        if others().next().is_none() && self.lane.turn.config.topology.format >= REPORT_FORMAT {
+        if others().next().is_none() {
             // A leader that has been deposed may lack the hold, so it first commits an entry.
             let report = AgreementMessage::Reserved { hold, amounts: short };
             let keeper = self.ledger.sharding.group_of(hold.owner);

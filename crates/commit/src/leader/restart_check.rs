@@ -10,7 +10,7 @@
 //! Unlike a comparison of sums, this needs no safe time. So it never waits for a third group.
 
 use meridian_links::Sent;
-use meridian_model::{Endpoint, Format, GroupId, Transfer};
+use meridian_model::{Endpoint, GroupId, Transfer};
 use meridian_protocol::ports::{Book, Serial};
 use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::timing;
@@ -20,9 +20,6 @@ use rustc_hash::FxHashMap;
 use super::Leader;
 use super::agreement::AgreementStep;
 use crate::ledger::AgreementRecord;
-
-/// The first that has [`AgreementRecord::Restarted`].
-const RESTART_FORMAT: Format = 27;
 
 /// What a replica tells the tenure that is the first to write to its log since it or most voters restarted.
 #[derive(Clone, Copy)]
@@ -42,9 +39,6 @@ impl<B: Book> Leader<'_, B> {
     /// Before any other record of the tenure. A group that reconciles asks for more than this would.
     pub(super) fn log_restart(&mut self, Restart { unskipped_term }: Restart) {
         self.leadership.compare_urgently();
-        if self.lane.turn.config.topology.format < RESTART_FORMAT {
-            return;
-        }
         self.leadership.unskipped_term = unskipped_term;
         let term = self.leadership.term;
         // So that a new cluster's first transfers need not ask.

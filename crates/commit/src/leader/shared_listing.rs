@@ -7,12 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
-    Draw, DrawNote, Endpoint, GroupId, GroupPlan, Identity, Position, Topology, Transfer, Verdict,
-    WalletId,
+    Draw, DrawNote, Endpoint, GroupId, GroupPlan, Identity, Position, Transfer, Verdict, WalletId,
 };
 use meridian_protocol::ports::{Book, JournalPage, Tally, TallyKey, TallyRange, Unreadable};
 use meridian_protocol::wire::{
-    AgreementMessage, LISTED_MAX, SHARED_FORMAT, SharedCursor, SharedListing, SharedPage,
+    AgreementMessage, LISTED_MAX, SharedCursor, SharedListing, SharedPage,
 };
 use meridian_time::{Span, Timestamp};
 
@@ -41,11 +40,8 @@ fn first_draws(after: Timestamp) -> SharedCursor {
 impl<B: Book> Leader<'_, B> {
     /// For another group's Prepare.
     pub(super) fn note_for(&self, plan: &GroupPlan) -> Option<DrawNote> {
-        let has_notes = self.lane.turn.config.topology.format >= SHARED_FORMAT;
-        let draw = plan
-            .draw
-            .as_ref()
-            .filter(|it| has_notes && it.needs_note(self.group(), self.ledger.sharding))?;
+        let draw =
+            plan.draw.as_ref().filter(|it| it.needs_note(self.group(), self.ledger.sharding))?;
         Some(DrawNote {
             original: draw.original()?,
             amounts: meridian_money::draws(draw).collect(),
@@ -53,12 +49,9 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn groups_that_note(&self, draw: &Transfer) -> usize {
-        let Topology { format, sharding, .. } = *self.lane.turn.config.topology;
+        let sharding = self.ledger.sharding;
         let groups = BTreeSet::from_iter(draw.legs.iter().map(|it| sharding.group_of(it.wallet)));
-        groups
-            .iter()
-            .filter(|&&it| format >= SHARED_FORMAT && draw.needs_note(it, sharding))
-            .count()
+        groups.iter().filter(|&&it| draw.needs_note(it, sharding)).count()
     }
 
     /// The entry that proves that we still lead also has what the asker has `lost`.

@@ -124,7 +124,6 @@ impl<B: Book> Ledger<B> {
             }
             Scan::Feed { after } => self.events(after, at, limit as usize)?,
             Scan::Statement { wallet, after: edge }
-            | Scan::StatementBefore { wallet, before: edge }
             | Scan::StatementBetween { wallet, before: edge, .. } => {
                 let slot = match self.find_at(wallet, at) {
                     Ok((slot, _)) => slot,
@@ -135,11 +134,10 @@ impl<B: Book> Ledger<B> {
                     _ => self.book.statement_before(slot, (scan.floor(), edge), at, limit as usize),
                 }?;
                 let next = rows.last().filter(|_| full(rows.len())).map(|last| match scan {
-                    Scan::Statement { .. } => Scan::Statement { wallet, after: last.position },
                     Scan::StatementBetween { after, .. } => {
                         Scan::StatementBetween { wallet, after, before: last.position }
                     }
-                    _ => Scan::StatementBefore { wallet, before: last.position },
+                    _ => Scan::Statement { wallet, after: last.position },
                 });
                 Page { rows: Rows::Statement(rows), next }
             }

@@ -14,12 +14,6 @@ impl<D: Disk> Engine<D> {
             return;
         };
         let lane = &mut self.lane;
-        if !header.format.is_readable_in(lane.turn.config.topology.format)
-            && lane.turn.keeps(Safeguard::Formats)
-        {
-            lane.turn.counters.frames_of_other_formats += 1;
-            return;
-        }
         let checks_nonces = lane.turn.keeps(Safeguard::Tokens);
         if checks_nonces && lane.peers.links.is_forked_by(from, &header) {
             lane.turn.is_forked = true;

@@ -1,11 +1,9 @@
 //! Sending a call's questions to their groups, and when to send them again.
 
-use meridian_model::feed::LOSSES_ACROSS;
 use meridian_model::limits::PAGE_WEIGHT;
-use meridian_model::{Endpoint, GroupId, Position, ReadAt, Request, Scan};
+use meridian_model::{Endpoint, GroupId, ReadAt, Request};
 use meridian_protocol::ports::TokenId;
 use meridian_protocol::timing;
-use meridian_protocol::wide_draws::OVER_LIMIT_FORMAT;
 use meridian_protocol::wire::{LedgerMessage, Message, Query, TokenTag};
 use meridian_time::Span;
 
@@ -32,21 +30,7 @@ pub fn send(lane: &mut Lane, mut sharing: Option<&mut Sharing>, call: &mut Call,
     let sent = nearby.or_else(|| lane.peers.route(&lane.turn, group)).map(|to| {
         let rounds = sharing.as_mut().filter(|_| call.is_unconfirmed).map(|it| &mut it.rounds);
         let round = rounds.and_then(|it| it.join(lane, (call.id, group), to));
-        let mut query =
-            asking.query(&call.request, call.is_hasty, (call.is_unconfirmed, round), group);
-        // Before format 27 only our own replica is asked that. Another gives all its losses, which is safe.
-        if let Query::Scan { scan: Scan::Feed { after }, .. } = &mut query
-            && *after == LOSSES_ACROSS
-            && lane.turn.config.topology.format < 27
-            && to.node != lane.turn.config.me.node
-        {
-            *after = Position::end_of(call.stamp);
-        }
-        if let Query::Reference(identity) = query
-            && lane.turn.config.topology.format < OVER_LIMIT_FORMAT
-        {
-            query = Query::Lookup(identity);
-        }
+        let query = asking.query(&call.request, call.is_hasty, (call.is_unconfirmed, round), group);
         if let (Query::Balances { wallets, how }, Some(sharing), None) = (&query, sharing, nearby)
             && let [wallet] = wallets[..]
             && let question =
@@ -57,7 +41,7 @@ pub fn send(lane: &mut Lane, mut sharing: Option<&mut Sharing>, call: &mut Call,
             return lane.peers.sent_now(&lane.turn, group);
         }
         let (stamp, deadline) = (call.stamp, call.deadline);
-        let token = tag_for(lane, &query, call.token);
+        let token = tag_for(&query, call.token);
         let ask = |call| LedgerMessage::Ask { call, stamp, deadline, query, token };
         lane.peers.send_with(to, || Message::Ledger { group, message: ask(call.id) });
         lane.peers.sent_now(&lane.turn, group)
@@ -68,13 +52,12 @@ pub fn send(lane: &mut Lane, mut sharing: Option<&mut Sharing>, call: &mut Call,
 
 /// Only a replica can know that a draw or a lookup is wide, so it is told whose each is.
 #[inline(always)]
-fn tag_for(lane: &Lane, query: &Query, token: TokenId) -> TokenTag {
+fn tag_for(query: &Query, token: TokenId) -> TokenTag {
     let may_be_wide = match query {
         Query::Transfer(it) | Query::HastyTransfer(it) => it.original().is_some(),
         _ => matches!(query, Query::Lookup(_)),
     };
-    let is_sent = may_be_wide && lane.turn.config.topology.format >= OVER_LIMIT_FORMAT;
-    if is_sent { token as TokenTag } else { 0 }
+    if may_be_wide { token as TokenTag } else { 0 }
 }
 
 /// The leader may have lost an object of the archive. A follower that cannot answer sends the read back to it.

@@ -169,7 +169,6 @@ impl Call {
                             | (Rows::Totals(_), Scan::Totals { .. })
                             | (Rows::Journal(_), Scan::Journal { .. })
                             | (Rows::Statement(_), Scan::Statement { .. })
-                            | (Rows::Statement(_), Scan::StatementBefore { .. })
                             | (Rows::Statement(_), Scan::StatementBetween { .. })
                             | (Rows::Feed(_), Scan::Feed { .. })
                             | (Rows::Postings(_), Scan::Postings { .. })

@@ -25,7 +25,6 @@ use meridian_model::{
 };
 use meridian_protocol::ports::{Effect, RequestTime, Safeguard, Ticket, TokenId};
 use meridian_protocol::timing;
-use meridian_protocol::wide_draws::OVER_LIMIT_FORMAT;
 use meridian_protocol::wire::{Answer, CallId};
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 use rand::Rng;
@@ -117,9 +116,6 @@ impl Front {
     pub fn accept(&mut self, lane: &mut Lane, ticket: Ticket, request: Request, time: RequestTime) {
         if let Err(invalid) = check(&request, lane.turn.config.topology.sharding) {
             return reply(lane, ticket, Reply::Failed(invalid.into()));
-        }
-        if request.format() > lane.turn.config.topology.format {
-            return refuse(lane, ticket, Refusal::NotFinalized);
         }
         match lane.order.clock {
             Ok(own) if own.latest <= time.seen => {
@@ -409,13 +405,6 @@ impl Front {
                 (call.is_hasty, call.stage) = (false, Stage::Restamping);
                 return self.witnesses.enqueue(lane, id);
             }
-            // It was asked as a lookup, and this is how the limit on wide ones shows.
-            Answer::Again
-                if matches!(call.request, Request::Reference(_))
-                    && lane.turn.config.topology.format < OVER_LIMIT_FORMAT =>
-            {
-                Reply::Reference(None)
-            }
             Answer::Again | Answer::NeedsWitness => {
                 part.tries = part.tries.saturating_add(1);
                 part.not_before = lane.turn.now
@@ -502,13 +491,13 @@ impl Front {
                 Reply::Find { timestamp: call.stamp, found }
             }
             Answer::Found(found) if matches!(call.request, Request::Reference(_)) => {
-                Reply::Reference(Some(match found {
+                Reply::Reference(match found {
                     Found::Final(found) => found.0.reference,
                     Found::Nothing | Found::Pending => "".into(),
-                }))
+                })
             }
             Answer::Found(found) => Reply::Lookup(found),
-            Answer::Reference(reference) => Reply::Reference(Some(reference)),
+            Answer::Reference(reference) => Reply::Reference(reference),
             Answer::Page(page) => Reply::Page(page),
         };
         call.window.take().inspect(|&it| self.admission.finish(lane.turn.now, it, call.token));

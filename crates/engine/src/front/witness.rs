@@ -496,7 +496,6 @@ mod tests {
             revoked_in: None,
         };
         let topology = Arc::new(Topology {
-            format: meridian_model::FORMAT,
             epoch: 1,
             sharding: Sharding { regions: 1, shards: 1, groups: 1 },
             nodes: (0..3).map(node).collect(),

@@ -43,8 +43,6 @@ pub use set::Groups;
 const ASKERS_MAX: usize = 1_024;
 /// A record takes about this many more bytes in a book than packed in the log.
 const UNPACKING: u64 = 32;
-/// Before it, replicas share the objects of the archive.
-const OWN_OBJECTS_FORMAT: meridian_model::Format = 27;
 
 pub struct Group<B> {
     pub replica: Replica,
@@ -532,8 +530,7 @@ impl<B: Book> Group<B> {
         let book = &self.ledger.book;
         let size = || BookSize { wallets: book.wallets(), bytes: book.saved_bytes() };
         self.replica.prepare_relief(&mut lane.for_replica(), size);
-        let is_shared = lane.turn.config.topology.format < OWN_OBJECTS_FORMAT;
-        let have_all_history = |nodes: &[NodeId]| is_shared || book.is_archive_kept_by(nodes);
+        let have_all_history = |nodes: &[NodeId]| book.is_archive_kept_by(nodes);
         if let Some((change, replica)) =
             self.replica.next_change(&mut lane.for_replica(), have_all_history)
         {

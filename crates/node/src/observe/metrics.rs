@@ -156,7 +156,7 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
     page.gauge(
         "archive_runs_lacking",
         "Archived runs of which this node is not known to have a sound copy of its own.",
-        node.archive_health().runs_lacking,
+        node.store.archive_health().runs_lacking,
     );
     page.gauge(
         "replicas_disputed",

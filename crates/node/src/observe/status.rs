@@ -278,7 +278,7 @@ impl Node {
             let copy = self.store.copy_progress(it.group);
             group_status(it, stalled, copy.map(|copy| copy_status(copy, free_bytes)))
         };
-        let archive = self.archive_health();
+        let archive = self.store.archive_health();
         pb::NodeStatus {
             name: node.name.clone(),
             pid: std::process::id(),
@@ -294,7 +294,7 @@ impl Node {
             groups_led: led().count() as u32,
             disk_trouble: disk.trouble().unwrap_or_default(),
             release: meridian_model::RELEASE.into(),
-            format: self.cluster.load().format(),
+            format: meridian_model::FORMAT,
             format_max: meridian_model::FORMAT,
             restore_protection: generation::protection().map_or("", |it| it.name()).into(),
             wallets_max: self.wallets_max,

@@ -76,7 +76,7 @@ impl Transport {
         let peer = peers.get(usize::from(from)).ok_or(io::ErrorKind::NotFound)?;
         let socket = handshake::connect(peer).await?;
         let connection = self.greet(socket, peer, purpose).await?;
-        Ok(Blocking { transport: self.clone(), peer: from, caller_epoch: None, connection })
+        Ok(Blocking { transport: self.clone(), peer: from, connection })
     }
 
     pub(super) fn serve_copy(
@@ -103,8 +103,7 @@ impl Transport {
         connection: Connection,
         talk: impl FnOnce(&mut Blocking) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (peer, caller_epoch) = (hello.from, Some(hello.file_version.epoch));
-        let mut stream = Blocking { transport: self.clone(), peer, caller_epoch, connection };
+        let mut stream = Blocking { transport: self.clone(), peer: hello.from, connection };
         stream.wait(handshake::welcome)?;
         talk(&mut stream)?;
         stream.wait(async |connection| connection.shutdown().await)
@@ -115,8 +114,6 @@ impl Transport {
 pub struct Blocking {
     transport: Arc<Transport>,
     peer: NodeId,
-    /// At the source: the epoch of the cluster file with which the copy was asked for.
-    caller_epoch: Option<u32>,
     connection: Connection,
 }
 
@@ -125,8 +122,6 @@ impl Blocking {
         if self.transport.is_cut(self.peer) {
             return Err(io::Error::new(io::ErrorKind::HostUnreachable, "the link is cut"));
         }
-        // We may have followed an upgrade since the copy began.
-        self.caller_epoch.map_or(Ok(()), |it| self.transport.file_versions.check_format(it))?;
         let io = io(&mut self.connection);
         self.transport.runtime.block_on(async { tokio::time::timeout(STALL_TIMEOUT, io).await? })
     }

@@ -120,7 +120,7 @@ impl FileVersions {
     }
 
     /// See [`Roster::revoked_in`]. It holds for any version that was taken before it.
-    pub fn revoked_in(&self) -> Option<u32> {
+    pub fn revoked_in(&self) -> u32 {
         self.known.lock().ours.revoked_in
     }
 
@@ -195,12 +195,6 @@ impl FileVersions {
             known.suspects.insert(peer);
         }
         Ok(())
-    }
-
-    /// Fails if a peer with that epoch follows an older format than ours.
-    pub fn check_format(&self, epoch: u32) -> io::Result<()> {
-        let behind = || refusal("it has yet to follow the finalized upgrade".into());
-        (epoch >= self.known.lock().ours.format_epoch).then_some(()).ok_or_else(behind)
     }
 
     pub fn forget(&self, peer: NodeId) {

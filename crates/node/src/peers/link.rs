@@ -216,9 +216,8 @@ impl Link {
                     let mut rest = &frame.payload[..];
                     let theirs = decode_file_version(&mut rest).map_err(io::Error::other)?;
                     transport.file_versions.hear(self.peer, theirs)?;
-                    if let Ok(epoch) = rest.try_get_u32_le() {
-                        transport.file_versions.hear_revoked_in(self.peer, theirs, epoch);
-                    }
+                    let revoked_in = rest.try_get_u32_le().map_err(io::Error::other)?;
+                    transport.file_versions.hear_revoked_in(self.peer, theirs, revoked_in);
                     is_ahead = transport.file_versions.unexamined(self.peer).is_some();
                 } else if !is_cut {
                     transport.arrived(self.peer, frame, is_ahead);
@@ -260,9 +259,7 @@ impl Link {
                     .map(|node| Endpoint { node, lane: FILE_VERSIONS });
                 let mut first = Vec::new();
                 let mut payload = encode_file_version(file_version);
-                if let Some(epoch) = transport.file_versions.revoked_in() {
-                    payload.extend(epoch.to_le_bytes());
-                }
+                payload.extend(transport.file_versions.revoked_in().to_le_bytes());
                 Frame { from, to, way: RelayHeader::new(false), payload }.encode(&mut first);
                 bytes.splice(0..0, first);
             }

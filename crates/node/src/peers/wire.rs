@@ -11,14 +11,14 @@ use bytes::{Buf, Bytes, BytesMut};
 use meridian_cluster::FileVersion;
 use meridian_engine::FRAME_BYTES_MAX;
 use meridian_engine::relay::RelayHeader;
-use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_model::{Endpoint, FORMAT, GroupId, NodeId, RELEASE};
 
 const HEADER_BYTES: usize = 13;
 /// Read at a time, unless a longer frame is arriving.
 const CHUNK_BYTES: usize = 64 << 10;
 
-/// The protocol's name and version.
-const MAGIC: [u8; 8] = *b"MRDNPE42";
+/// The protocol's name. The format follows, and a greeting of any format begins so.
+const MAGIC: [u8; 4] = *b"MRDN";
 pub const HELLO_BYTES: usize = 33;
 /// The one byte that accepts a [`Hello`]. A refusal closes the connection instead.
 pub const WELCOME: u8 = 1;
@@ -29,8 +29,13 @@ pub const FILE_VERSIONS: u16 = u16::MAX - 1;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
-    #[error("the caller is no node, or has release 0.1.0 and needs this one")]
+    #[error("the caller is no node")]
     Protocol,
+    #[error(
+        "the caller's release has another format than {RELEASE}. All nodes need the same: run \
+         `meridian upgrade status` for the next step"
+    )]
+    OtherFormat,
     #[error("a frame of {0} bytes is over the limit")]
     TooLong(usize),
 }
@@ -64,11 +69,15 @@ impl Hello {
         let (from, to) = (self.from.to_le_bytes(), self.to.to_le_bytes());
         let (cluster, file_version) =
             (self.cluster.to_le_bytes(), encode_file_version(self.file_version));
-        [&MAGIC[..], &cluster, &file_version, &from, &to, &[kind], &group.to_le_bytes()].concat()
+        let opening = [MAGIC, FORMAT.to_le_bytes()].concat();
+        [&opening[..], &cluster, &file_version, &from, &to, &[kind], &group.to_le_bytes()].concat()
     }
 
     pub fn decode(bytes: &[u8; HELLO_BYTES]) -> Result<Self, Malformed> {
         let mut rest = bytes.strip_prefix(&MAGIC).ok_or(Malformed::Protocol)?;
+        if rest.get_u32_le() != FORMAT {
+            return Err(Malformed::OtherFormat);
+        }
         let (cluster, file_version) = (rest.get_u32_le(), decode_file_version(&mut rest)?);
         let (from, to) = (rest.get_u16_le(), rest.get_u16_le());
         let purpose = match (rest.get_u8(), rest.get_u32_le()) {

@@ -90,7 +90,6 @@ impl Permit {
         let scope = |debits: &Vec<Wallets>| Scope {
             debits: WalletSet::of(debits),
             owners: WalletSet::of(debits.iter().chain(&grant.owners)),
-            limits_owners: true.into(),
         };
         Arc::new(Self {
             name: grant.name.clone(),
@@ -265,9 +264,6 @@ impl Access {
         for (hash, grant) in grants.iter().filter_map(|it| Some((it.hash()?, it))) {
             let kept = old.permits.get(&hash).filter(|it| it.name == grant.name).cloned();
             let permit = kept.unwrap_or_else(|| Permit::of(grant));
-            if let Some(scope) = &permit.scope {
-                scope.limits_owners.store(cluster.limits_owners(), Relaxed);
-            }
             if revoked.contains(&*grant.name) {
                 permit.set_end(Some(Denial::Revoked));
             }
@@ -339,7 +335,7 @@ pub fn require<T>(request: &tonic::Request<T>, needed: Role) -> Result<(), Statu
 
 #[cfg(test)]
 mod tests {
-    use meridian_cluster::{LocalLayout, Revocation, Upgrade, new_token};
+    use meridian_cluster::{LocalLayout, Revocation, new_token};
     use meridian_model::{Leg, Transfer};
 
     use super::*;
@@ -367,26 +363,6 @@ mod tests {
         let revoke = vec![Revocation::of_token("shop")];
         access.follow(&added.with(&Change { revoke, ..Change::default() }).unwrap());
         assert_eq!([at(0), at(100)], [Some(Denial::Revoked); 2]);
-    }
-
-    #[test]
-    fn an_open_stream_of_a_limited_token_names_any_owner_until_the_upgrade_is_final() {
-        let ((_folder, mut old), token) = (founded(), new_token(1));
-        old.formats[0].format = 26;
-        let wallet = |it| vec![Wallets(it..=it)];
-        let grant = Grant { debits: Some(wallet(5)), ..Grant::new("app", Role::Payer, &token) };
-        let adding = |grant| old.with(&Change { tokens: vec![grant], ..Change::default() });
-        assert!(adding(Grant { owners: wallet(2), ..grant.clone() }).is_err());
-        let added = adding(grant).unwrap();
-        let access = Access::new(&added).unwrap();
-        let permit = access.permit_for(Some(token.expose().as_bytes())).unwrap();
-        let legs = [(5, -1), (2, 1)].map(|(wallet, change)| Leg { wallet, change });
-        let order = Transfer::new(1, Some(2), legs.into_iter().collect(), None, "".into());
-        let order = Request::Transfer(order.unwrap());
-        assert_eq!(permit.check_request(&order), Ok(()));
-        let formats = vec![Upgrade::to_this_release()];
-        access.follow(&added.with(&Change { formats, ..Change::default() }).unwrap());
-        assert_eq!(permit.check_request(&order), Err(Invalid::DebitDenied { wallet: 2 }));
     }
 
     #[test]

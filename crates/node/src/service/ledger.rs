@@ -222,16 +222,16 @@ impl pb::ledger_server::Ledger for Ledger {
         pass(&call, call.get_ref().seen).await?;
         let caller = caller(&call);
         let lines = call.get_ref().lines(self.long_reads.cursors).map_err(status_of)?;
-        let format = self.node.cluster.load().format();
         let pb::StatementRequest { wallet, period, .. } = call.into_inner();
         let (read, period, mut cursors) =
             self.long_reads.begin_period(caller, Some(wallet), period).await?;
-        cursors.always_names_groups =
-            format >= 27 && !self.node.cluster.load().write_offs.is_empty();
+        cursors.always_names_groups = !self.node.cluster.load().write_offs.is_empty();
         let empty = |timestamp| pb::StatementPart { timestamp, ..Default::default() };
-        Ok(Response::new(read.stream(empty, move |read, out| {
-            read.statement(wallet, period, lines, format, cursors, out)
-        })))
+        Ok(Response::new(
+            read.stream(empty, move |read, out| {
+                read.statement(wallet, period, lines, cursors, out)
+            }),
+        ))
     }
 
     async fn postings(&self, call: Call<pb::JournalRequest>) -> Answer<Self::PostingsStream> {

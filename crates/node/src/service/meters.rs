@@ -37,11 +37,9 @@ fn time_for(weight: usize, per_second: usize) -> Duration {
 fn first_read_at(request: &Request) -> Timestamp {
     match *request {
         Request::Scan { scan: Scan::Statement { after, .. }, .. } => after.timestamp,
-        Request::Scan {
-            scan: Scan::StatementBefore { before, .. } | Scan::StatementBetween { before, .. },
-            at,
-            ..
-        } => before.timestamp.min(at),
+        Request::Scan { scan: Scan::StatementBetween { before, .. }, at, .. } => {
+            before.timestamp.min(at)
+        }
         Request::Balances { at: ReadAt::Timestamp(at), .. } | Request::Wallets { at, .. } => at,
         _ => Timestamp::MAX,
     }

@@ -1,8 +1,6 @@
 //! The wallets for which a limited token may act.
 
 use std::ops::RangeInclusive;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use meridian_cluster::Wallets;
 use meridian_model::{Invalid, Transfer, WalletId};
@@ -11,15 +9,13 @@ pub struct Scope {
     pub debits: WalletSet,
     /// Whoever may name an owner can use up its ids, and can have a lookup of one say "confirmed".
     pub owners: WalletSet,
-    /// It changes under open streams, when an upgrade is finalized.
-    pub limits_owners: AtomicBool,
 }
 
 impl Scope {
     #[inline]
     pub fn check(&self, transfer: &Transfer) -> Result<(), Invalid> {
         let debit = transfer.authorising_wallets().find(|&wallet| !self.debits.contains(wallet));
-        let is_foreign = |&it: &_| !self.owners.contains(it) && self.limits_owners.load(Relaxed);
+        let is_foreign = |&it: &_| !self.owners.contains(it);
         let denied = debit.or(Some(transfer.identity.owner).filter(is_foreign));
         denied.map_or(Ok(()), |wallet| Err(Invalid::DebitDenied { wallet }))
     }

@@ -4,7 +4,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Lines, Period, RowCursors, pb, statement_part};
 use meridian_model::limits::PAGE_ROWS;
 use meridian_model::{
-    Failure, Format, Identity, Position, Reply, Request, Rows, Scan, TransferId, WalletId,
+    Failure, Identity, Position, Reply, Request, Rows, Scan, TransferId, WalletId,
 };
 use meridian_time::Span;
 use tonic::Status;
@@ -21,7 +21,6 @@ impl LongRead {
         wallet: WalletId,
         Period { after, cursor, .. }: Period,
         wanted: Lines,
-        format: Format,
         mut cursors: RowCursors,
         out: Out<pb::StatementPart>,
     ) -> Result<(), Status> {
@@ -30,11 +29,8 @@ impl LongRead {
             .before
             .map_or(Position::end_of(meridian_time::Timestamp::MAX), |it| it.position());
         let (most, mut rows) = (wanted.limit.map_or(u64::MAX, u64::from), 0);
-        let between = Scan::StatementBetween { wallet, after, before };
-        let bounded = Request::Scan { group: 0, at: self.at, scan: between, limit: 1 };
         let mut next = Some(match wanted.newest_first {
-            true if format >= bounded.format() => between,
-            true => Scan::StatementBefore { wallet, before },
+            true => Scan::StatementBetween { wallet, after, before },
             false => Scan::Statement { wallet, after },
         });
         while let Some(scan) = next.filter(|_| rows < most) {
@@ -63,16 +59,13 @@ impl LongRead {
     /// It is empty if the owner's group has lost the transfer in a write-off.
     async fn reference(&self, position: Position) -> Result<String, Status> {
         match self.ask(Request::Reference(position.identity)).await {
-            Reply::Reference(Some(reference)) => Ok(reference.into()),
-            Reply::Reference(None) | Reply::Failed(Failure::HalfApplied { .. }) => {
-                self.reference_in_journal(position).await
-            }
+            Reply::Reference(reference) => Ok(reference.into()),
+            Reply::Failed(Failure::HalfApplied { .. }) => self.reference_in_journal(position).await,
             other => Err(failure(other)),
         }
     }
 
     /// The journal has a half-applied transfer if only other groups than its owner's have lost it.
-    /// Its pages take turns, so it also serves where a lookup is over the limit.
     async fn reference_in_journal(&self, position: Position) -> Result<String, Status> {
         let Position { timestamp, identity: Identity { owner, id } } = position;
         let at = |owner, id| Position { timestamp, identity: Identity { owner, id } };

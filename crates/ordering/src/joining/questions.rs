@@ -202,8 +202,8 @@ impl TimeOrder {
         }
         if let Some(own) = reading.filter(|_| question.is_urgent) {
             self.ask_back(turn, peers, from, own);
-            self.tell_served_line(turn, peers, from);
-            self.tell_exclusion(turn, peers, from);
+            self.tell_served_line(peers, from);
+            self.tell_exclusion(peers, from);
         }
         peers.send(from, Message::ClockAnswer(Box::new(answer)));
     }

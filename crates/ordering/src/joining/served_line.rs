@@ -12,7 +12,7 @@
 //! ruled out beside a node whose disk is in doubt, while its clock is below what they remember of it.
 
 use meridian_links::Peers;
-use meridian_model::{Endpoint, Format};
+use meridian_model::Endpoint;
 use meridian_protocol::ports::{RollbackEvidence, SavedTimeTrust};
 use meridian_protocol::wire::{ClockAnswer, Message};
 use meridian_protocol::{Turn, timing};
@@ -20,11 +20,6 @@ use meridian_time::{Interval, LineId, Monotonic, Span};
 
 use super::Joining;
 use crate::TimeOrder;
-
-/// The first that has [`Message::ServedLine`].
-const FIRST_FORMAT: Format = 26;
-/// The first that has [`SavedTimeTrust::Contradicted`].
-const CONTRADICTED_FORMAT: Format = 27;
 
 impl TimeOrder {
     pub(super) fn rules_out_a_step(&self, turn: &Turn) -> bool {
@@ -44,7 +39,7 @@ impl TimeOrder {
     }
 
     pub(super) fn memory_to_tell(&self, turn: &Turn) -> SavedTimeTrust {
-        match self.is_contradicted(turn) && turn.config.topology.format >= CONTRADICTED_FORMAT {
+        match self.is_contradicted(turn) {
             true => SavedTimeTrust::Contradicted,
             false => self.memory(turn),
         }
@@ -92,10 +87,8 @@ impl TimeOrder {
         }
     }
 
-    pub(super) fn tell_served_line(&self, turn: &Turn, peers: &mut Peers, to: Endpoint) {
-        if let Some((id, epoch)) = self.joining.served_line
-            && turn.config.topology.format >= FIRST_FORMAT
-        {
+    pub(super) fn tell_served_line(&self, peers: &mut Peers, to: Endpoint) {
+        if let Some((id, epoch)) = self.joining.served_line {
             peers.send(to, Message::ServedLine { id, epoch });
         }
     }

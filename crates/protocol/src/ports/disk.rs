@@ -347,7 +347,7 @@ pub trait Book {
         None
     }
     /// Whether each of these nodes has just said that it stored its own objects for all that its book has
-    /// archived. It starts asking them, and does not wait. Only from format 27.
+    /// archived. It starts asking them, and does not wait.
     fn is_archive_kept_by(&self, _nodes: &[NodeId]) -> bool {
         true
     }

@@ -102,7 +102,7 @@ pub enum SavedTimeTrust {
     Doubted,
     /// The disk is new or has been emptied, so no operator can vouch for it.
     Blank,
-    /// Only in answers, from format 27: the disk is in doubt, and by its masters' memory the clock may have gone back.
+    /// Only in answers: the disk is in doubt, and by its masters' memory the clock may have gone back.
     Contradicted,
 }
 
@@ -386,6 +386,4 @@ pub enum Safeguard {
     Chain,
     /// Without it a participant releases what a hold does not reserve there, as release 0.3.0 did.
     Reservations,
-    /// Without it a node takes frames of a newer format than its own.
-    Formats,
 }

@@ -25,7 +25,7 @@ pub enum Tally {
     /// One commit's part of that, if it has another owner, whose group may lose it. Only a backup reads it.
     /// `slot` is that of the original's owner, and `by` a hash of the commit's identity.
     Draw { slot: Slot, at: Timestamp, by: u64, original: TransferId, wallet: WalletId },
-    /// Since format 27. The same in a participant's book, in case the original's group should lose it.
+    ///  The same in a participant's book, in case the original's group should lose it.
     Noted { at: Timestamp, original: Identity, wallet: WalletId },
     /// One, for each commit that is noted. It leads from its identity to its note.
     NotedBy { at: Timestamp, by: u64, original: Identity },

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{
-    Draw, Format, GroupId, Identity, LEGS_MAX, Leg, Position, Sharding, WalletId,
-};
+use meridian_model::{Draw, GroupId, Identity, LEGS_MAX, Leg, Position, Sharding, WalletId};
 use meridian_time::Timestamp;
 
 use super::validation::is_stamp;
@@ -16,8 +14,6 @@ pub type Second = u32;
 
 /// No page of postings is longer.
 pub const LISTED_MAX: usize = 1_024;
-/// The first that has [`AgreementMessage::ListShared`], and in which participants note draws.
-pub const SHARED_FORMAT: Format = 27;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum AgreementMessage {
@@ -31,24 +27,24 @@ pub enum AgreementMessage {
         found: Vec<Position>,
         next: Option<Cursor>,
     },
-    /// Since format 27: "this hold of yours reserves no more than so much of these wallets of ours."
+    /// "This hold of yours reserves no more than so much of these wallets of ours."
     Reserved {
         hold: Identity,
         amounts: BTreeMap<WalletId, i64>,
     },
-    /// Since format 27: "we have restarted. Do you know of an attempt that our log has lost?"
+    /// "We have restarted. Do you know of an attempt that our log has lost?"
     Check(RestartCheck),
     Checked {
         asked: RestartCheck,
         is_lost: bool,
     },
-    /// Since format 27: "what else have you confirmed together with us? Of the last page we have `lost` these."
+    /// "What else have you confirmed together with us? Of the last page we have `lost` these."
     ListShared {
         asked: SharedListing,
         lost: Vec<Position>,
     },
     ListedShared(SharedPage),
-    /// Since format 27: "have you posted these legs of a transfer that we have marked as half applied?"
+    /// "Have you posted these legs of a transfer that we have marked as half applied?"
     FindLegs(LegsQuestion),
     FoundLegs {
         id: u64,

@@ -1,37 +1,15 @@
 //! How a frame spells its header. The small fields share a byte, since a starved node pays for each.
-//! That byte comes first and has the format, so a later format can change all the rest.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{FORMAT, FORMAT_MIN, Format};
 
 use super::{Fitness, Header};
-
-const TAGS: Format = 16;
-const _: () = assert!(FORMAT < 25 + TAGS, "tags repeat, so the peers' greeting needs a new name");
-
-/// The low bits of the format that a frame's sender follows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FormatTag(u8);
-
-impl FormatTag {
-    #[inline]
-    pub fn of(format: Format) -> Self {
-        Self((format % TAGS) as u8)
-    }
-
-    #[inline]
-    pub fn is_readable_in(self, own: Format) -> bool {
-        (FORMAT_MIN..=own).any(|format| Self::of(format) == self)
-    }
-}
 
 impl BorshSerialize for Header {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let small = self.format.0 << 4
-            | (self.fitness as u8) << 2
+        let small = (self.fitness as u8) << 2
             | u8::from(self.promises_next_frame) << 1
             | u8::from(self.knows_boot);
         (small, self.from_boot, self.sequence, self.heard, self.time).serialize(writer)?;
@@ -50,7 +28,6 @@ impl BorshDeserialize for Header {
         let [knows_boot, promises_next_frame] = [0, 1].map(|bit| small >> bit & 1 == 1);
         let fitness = [Fitness::Unfit, Fitness::Unknown, Fitness::Strained, Fitness::Fit];
         Ok(Self {
-            format: FormatTag(small >> 4),
             from_boot,
             sequence,
             heard,

@@ -22,7 +22,6 @@ use crate::ports::{Incarnations, Nonce, SavedTimeTrust, Serial};
 use crate::timing;
 pub use agreement::*;
 pub use batch::{Batch, Prepare, PrepareHead, Row, Stamped, StampedHead};
-pub use header::FormatTag;
 pub use packed::{put, take};
 pub use replication::*;
 
@@ -31,14 +30,13 @@ pub type BootId = u64;
 /// Names a request at its front.
 pub type CallId = u64;
 /// Tells callers' tokens apart, for [their shares](crate::wide_draws) of a limit. It is sent only with draws and
-/// lookups, and from format 27. Otherwise it is zero.
+/// lookups. Otherwise it is zero.
 pub type TokenTag = u32;
 /// Numbers a lane's frames, to whomever they go. It starts at random in each boot, and above zero.
 pub type Sequence = u64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Header {
-    pub format: FormatTag,
     pub from_boot: BootId,
     pub sequence: Sequence,
     /// The receiver's newest frame that the sender had when it read its clock. Or zero.
@@ -242,17 +240,17 @@ pub enum Message {
         epoch: u32,
         groups: Vec<GroupId>,
     },
-    /// Before an urgent [`ClockAnswer`], from format 26: a clock had joined on this line, with that cluster file.
+    /// Before an urgent [`ClockAnswer`]: a clock had joined on this line, with that cluster file.
     ServedLine {
         id: LineId,
         epoch: u32,
     },
-    /// Before [`Message::Counted`], from format 27, once the sender's masters have answered: the newest epoch that
+    /// Before [`Message::Counted`] once the sender's masters have answered: the newest epoch that
     /// they have heard of, unless they remember nothing.
     MastersHeard {
         epoch: Option<u32>,
     },
-    /// Before an urgent [`ClockAnswer`], from format 27.
+    /// Before an urgent [`ClockAnswer`].
     ShownExclusion(ShownExclusion),
 }
 
@@ -483,7 +481,7 @@ pub enum Query {
     },
     /// A strong read of all the group's wallets, which asks only for [`Answer::Newest`].
     Newest(Option<FrontRound>),
-    /// From format 27. A lookup that is answered [`Answer::Reference`] if it finds an outcome.
+    /// A lookup that is answered [`Answer::Reference`] if it finds an outcome.
     Reference(Identity),
 }
 
@@ -552,7 +550,6 @@ pub enum Answer {
     Newest,
     /// The group has lost this transfer, and another has posted a leg of it at this timestamp.
     HalfApplied(Timestamp),
-    /// From format 27.
     Reference(Box<str>),
 }
 

@@ -22,7 +22,7 @@ const CONFIRMED: u8 = 5;
 const READ: u8 = 6;
 const BALANCES: u8 = 7;
 const HASTY_TRANSFER: u8 = 8;
-/// From format 27. It has a [`TokenTag`], and then the message whose tag that is.
+///  It has a [`TokenTag`], and then the message whose tag that is.
 const BY_TOKEN: u8 = 9;
 
 /// Always inlined, because the caller nearly always knows the shape.

@@ -244,7 +244,7 @@ pub enum ReplicaMessage {
         end: LogEnd,
         round: ReadRound,
     },
-    /// Since format 27. The sender cannot read all of its book's archive, so it is not to be handed the lead.
+    ///  The sender cannot read all of its book's archive, so it is not to be handed the lead.
     Mending,
 }
 

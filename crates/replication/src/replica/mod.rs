@@ -36,7 +36,7 @@ mod write_off;
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Format, Freeze, GroupId, NodeId};
+use meridian_model::{Freeze, GroupId, NodeId};
 use meridian_protocol::ports::{CommandResult, EntryInfo, LogWrite, ReplicaState, Safeguard};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
@@ -66,8 +66,6 @@ const IN_FLIGHT: usize = 512;
 const IN_FLIGHT_CATCHING_UP: usize = 32;
 /// Bounds the time that replaying one group takes from a turn.
 const APPLY_BYTES: u64 = 1 << 20;
-/// The first that saves [`ReplicaState::is_refilling`].
-const REFILLING_FORMAT: Format = 27;
 
 /// Where a group starts. Founders share it without an entry, so anyone added later needs a copy.
 pub const FOUNDING: LogEnd = LogEnd { term: 1, index: 1 };
@@ -308,8 +306,7 @@ impl Replica {
             commit: raft.raft_log.committed,
             led: self.led,
             incarnations: self.crash_vector.incarnations.clone(),
-            is_refilling: self.is_refilling()
-                && lane.turn.config.topology.format >= REFILLING_FORMAT,
+            is_refilling: self.is_refilling(),
             rejoined_in: match self.state.disk() {
                 Disk::Proved if has_enough_voters => lane.turn.config.mark_id,
                 Disk::Trusted { rejoined_in } if has_enough_voters => rejoined_in,

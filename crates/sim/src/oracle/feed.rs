@@ -20,7 +20,7 @@ pub struct Consumed {
 }
 
 /// A group's feed. Only a decline may be placed above its outcome, and nothing below it.
-pub fn events_of(book: &Contents, is_upgrading: bool) -> Result<Vec<Event>, Violation> {
+pub fn events_of(book: &Contents) -> Result<Vec<Event>, Violation> {
     let openings = book.accounts.chunk_by(|a, b| a.opened_at == b.opened_at).map(|all| {
         Event::opened(all[0].opened_at, all[0].terms, all.iter().map(|it| it.wallet).collect())
     });
@@ -30,7 +30,7 @@ pub fn events_of(book: &Contents, is_upgrading: bool) -> Result<Vec<Event>, Viol
         let Decision { transfer, outcome, .. } = (**decision).clone();
         let is_moved_up =
             outcome.verdict != Verdict::Confirmed && position.timestamp > outcome.timestamp;
-        let is_near = is_upgrading || position.timestamp - outcome.timestamp <= BACKDATED_MAX;
+        let is_near = position.timestamp - outcome.timestamp <= BACKDATED_MAX;
         let is_placed = position.timestamp == outcome.timestamp || is_moved_up && is_near;
         require!(is_placed, Whole, "{decision:?} is filed at {position:?}");
         let owner = book.accounts.iter().find(|it| it.wallet == position.identity.owner);

@@ -94,7 +94,7 @@ impl Ledger {
         in_order.iter().try_for_each(|decision| ledger.replay(decision))?;
         ledger.in_order = in_order;
         books.iter().try_for_each(|book| ledger.check_postings(book))?;
-        let events_of = |book| super::feed::events_of(book, world.shape.is_upgrading);
+        let events_of = super::feed::events_of;
         ledger.events = books.iter().map(events_of).collect::<Result<_, _>>()?;
         Ok(ledger)
     }

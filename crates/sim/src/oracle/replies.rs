@@ -249,8 +249,7 @@ impl Judge<'_> {
                     decision.is_some_and(|it| (&it.transfer, it.outcome) == (&found.0, found.1));
                 require!(same, Durable, "the ledger has {decision:?}");
             }
-            (Request::Reference(_), Reply::Reference(None)) => {}
-            (Request::Reference(identity), Reply::Reference(Some(told))) => {
+            (Request::Reference(identity), Reply::Reference(told)) => {
                 let decision = self.ledger.decisions.get(identity);
                 let known = self.known.get(identity).is_some_and(|&known| known < call.start);
                 let same = decision.is_some_and(|it| it.transfer.reference == *told);
@@ -521,8 +520,7 @@ impl Judge<'_> {
                 let lines = lines.filter(|it| it.position > after && it.position.timestamp <= at);
                 Rows::Statement(lines.copied().collect())
             }
-            Scan::StatementBefore { wallet, before }
-            | Scan::StatementBetween { wallet, before, .. } => {
+            Scan::StatementBetween { wallet, before, .. } => {
                 let lines = self.ledger.wallets.get(&wallet).into_iter().flat_map(|it| &it.lines);
                 let lines = lines.filter(|it| it.position < before && it.position.timestamp <= at);
                 Rows::Statement(

@@ -43,10 +43,7 @@ fn shown(call: &Call, ledger: &Ledger) -> Vec<(WalletId, Timestamp)> {
         }
         (
             Request::Scan {
-                scan:
-                    Scan::Statement { wallet, .. }
-                    | Scan::StatementBefore { wallet, .. }
-                    | Scan::StatementBetween { wallet, .. },
+                scan: Scan::Statement { wallet, .. } | Scan::StatementBetween { wallet, .. },
                 at,
                 ..
             },

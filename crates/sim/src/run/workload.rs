@@ -231,7 +231,7 @@ impl Workload {
             Scan::Totals { from: 0 },
             Scan::Journal { after },
             match at.as_nanos() % 3 {
-                0 => Scan::StatementBefore { wallet, before: Position::end_of(at) },
+                0 => Scan::StatementBetween { wallet, after, before: Position::end_of(at) },
                 _ => Scan::Statement { wallet, after },
             },
         ]);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use meridian_engine::GroupStatus;
 use meridian_model::{GroupId, GroupPlacement, NodeId, Topology};
-use meridian_node::policy::{archived_until, tends_archive, voters_in_service};
+use meridian_node::policy::voters_in_service;
 use meridian_store::{ObjectStore, Peers, Store};
 use meridian_time::{Span, Timestamp};
 use parking_lot::Mutex;
@@ -82,10 +82,6 @@ impl Peers for Member {
 
     fn wanted(&self, group: GroupId) -> Vec<NodeId> {
         self.placement(group).wanted
-    }
-
-    fn has_moved(&self, group: GroupId) -> bool {
-        !self.placement(group).former.is_empty()
     }
 
     fn holders(&self, group: GroupId) -> Vec<NodeId> {
@@ -169,14 +165,6 @@ impl World {
         archive.hung_until = if fault == ArchiveFault::Hung { self.now + length } else { self.now };
     }
 
-    /// Lets old history leave once in any format, as release 0.3.0 did before an upgrade.
-    pub fn archive_as_before_the_upgrade(&mut self) {
-        let until = self.now - self.archive.as_ref().expect("the archive is on").age;
-        for running in self.node_ids().filter_map(|it| self.real_store(it)?.running()) {
-            running.store.archive_until(until);
-        }
-    }
-
     /// That node alone does not reach the store, until the next call.
     pub fn cut_off_from_archive(&mut self, node: Option<NodeId>) {
         self.narrate(format_args!("the object store is out of reach of {node:?}"));
@@ -231,13 +219,8 @@ impl World {
     /// What the daemon's `archive` thread does.
     pub(super) fn archive_old_history(&self, node: NodeId) {
         let Some(archive) = &self.archive else { return };
-        let file = self.nodes[usize::from(node)].own_file.as_ref().unwrap_or(&self.topology);
         let Some(running) = self.real_store(node).and_then(|it| it.running()) else { return };
-        if tends_archive(file.format) {
-            running.store.tend_archive();
-        }
-        if let Some(until) = archived_until(file.format, self.now, archive.age) {
-            running.store.archive_until(until);
-        }
+        running.store.tend_archive();
+        running.store.archive_until(self.now - archive.age);
     }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use meridian_cluster::write_off::Request;
-use meridian_cluster::{ClusterFile, Pin, Upgrade};
+use meridian_cluster::{ClusterFile, Pin};
 use meridian_engine::{Damage, Input};
 use meridian_model::{GroupId, Identity, NodeId, Topology, WalletId};
 use meridian_time::{Span, Timestamp};
@@ -281,8 +281,6 @@ pub enum Fault {
     Revoke {
         node: NodeId,
     },
-    /// As `meridian upgrade finalize` does.
-    Finalize,
     Pin {
         group: GroupId,
         node: NodeId,
@@ -488,11 +486,6 @@ impl World {
                     token: None,
                     node,
                 });
-                self.publish_file();
-            }
-            Fault::Finalize => {
-                let upgrade = Upgrade { epoch: self.file.epoch + 1, ..Upgrade::to_this_release() };
-                self.file.formats.push(upgrade);
                 self.publish_file();
             }
             Fault::Pin { group, node } => {

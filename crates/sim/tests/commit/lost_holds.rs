@@ -192,22 +192,10 @@ fn a_held_wallet_whose_group_has_lost_a_void_can_void_the_hold_again() -> Ending
     Ok(())
 }
 
-#[test]
-fn a_draw_beyond_what_is_reserved_waits_until_the_upgrade_is_final() -> Ending {
-    let mut it = Shop::open(Story::begin_as(Shape { is_upgrading: true, ..Shape::default() }, 1)?);
-    let hold = it.lose(PAYERS, |it| it.hold(1_000))?;
-    let void = it.story.apply(it.shop, Kind::Void { hold });
-    assert_eq!(it.story.reply(void), Reply::Failed(Failure::Unknown));
-    it.story.world.inject(Fault::Finalize);
-    it.story.wait(SECOND * 5)?;
-    assert!(matches!(it.story.repeat(void), Reply::Transfer(Outcome { reason: None, .. })));
-    Ok(())
-}
-
 /// Its groups release holds as 0.3.0 did.
 fn shop_of_an_old_release() -> Result<Shop, Violation> {
     let without = Some(Safeguard::Engine(meridian_engine::Safeguard::Reservations));
-    let shape = Shape { nodes: 9, groups: 3, is_upgrading: true, ..Shape::default() };
+    let shape = Shape { nodes: 9, groups: 3, ..Shape::default() };
     Story::begin_in(shape, 1, Options { without, ..Options::default() }).map(Shop::open)
 }
 
@@ -219,7 +207,9 @@ fn a_lost_hold_that_an_old_release_voided_cancels_none_with_its_expiry() {
     *expiry = Expiry::At(it.story.world.now() + SECOND * 1_000);
     let lost = it.lose(PAYERS, |it| it.confirms(placed.clone())).unwrap();
     it.confirms(Kind::Void { hold: it.story.identity(lost) });
-    it.story.world.inject(Fault::Finalize);
+    it.story.stop(&it.story.nodes(PAYERS));
+    it.story.start_all(&[]);
+    it.story.wait(SECOND * 15).unwrap();
     it.story.wait(SECOND * 5).unwrap();
     it.confirms(placed);
     assert!(!it.story.pays(&it.legs(1)), "held money is spent");
@@ -267,8 +257,8 @@ fn known_bug_an_old_releases_second_void_cancels_a_hold_with_its_expiry() {
 
 #[test]
 #[should_panic(expected = "too little is shown as held")]
-fn known_bug_a_lost_hold_that_an_old_release_voided_lowers_the_past_if_it_expires_before_finalize()
-{
+fn known_bug_a_lost_hold_that_an_old_release_voided_lowers_the_past_if_it_expires_before_the_upgrade()
+ {
     let mut it = shop_of_an_old_release().unwrap();
     let lost = it.lose(PAYERS, |it| it.confirms(hold(&it.legs(800), SECOND * 60))).unwrap();
     it.confirms(Kind::Void { hold: it.story.identity(lost) });
@@ -293,7 +283,9 @@ fn a_lost_hold_that_an_old_release_voided_does_not_lower_what_is_shown_as_held()
     past.push((it.story.world.now(), 900));
 
     // Those snapshots stay the same once the lost hold has expired, and has left every replica's memory.
-    it.story.world.inject(Fault::Finalize);
+    it.story.stop(&it.story.nodes(PAYERS));
+    it.story.start_all(&[]);
+    it.story.wait(SECOND * 15).unwrap();
     it.story.wait(SECOND * 60)?;
     it.hold(1);
     it.story.stop(&it.story.nodes(PAYERS));
@@ -375,19 +367,6 @@ fn a_void_frees_a_hold_whose_whole_capture_its_own_group_has_lost() -> Ending {
     let voids = [(); 2].map(|()| it.reason(it.payer, Kind::Void { hold }));
     assert_eq!((voids, it.posted_and_held()), ([None, Some(Reason::Settled)], (1_000, 0)));
     Ok(())
-}
-
-/// Participants note no draws until then, since the release before would apply them otherwise.
-#[test]
-#[should_panic(expected = "the refunds exceed their original")]
-fn known_bug_a_refund_that_is_lost_before_an_upgrade_is_final_does_not_count() {
-    let mut it =
-        Shop::open(Story::begin_as(Shape { is_upgrading: true, ..Shape::default() }, 1).unwrap());
-    let [paid, other] = [(); 2].map(|()| it.story.send(&[(it.shop, 100), (it.payer, -100)]));
-    assert_eq!([paid, other].map(|call| it.story.verdict(call)), [Verdict::Confirmed; 2]);
-    let whole = refund(it.story.identity(paid), &it.legs(-100));
-    it.lose(SHOPS, |it| it.confirms(whole.clone())).unwrap();
-    assert!(it.reason(it.shop, whole).is_some(), "the refunds exceed their original");
 }
 
 /// One write-off takes a draw from the shop's group and the payer's. Only a fee's group has posted it.

@@ -1,7 +1,7 @@
 //! After a write-off one group has forgotten what others remember. No group may be lost or stuck for that.
 
 use meridian_model::{Failure, Found, Reply, Verdict, WalletId};
-use meridian_sim::{CallId, Fault, Loss, Shape, Violation, Weather, play_the_operator};
+use meridian_sim::{CallId, Fault, Loss, Violation, Weather};
 
 use crate::operations::hold;
 use crate::story::{Ending, MOMENT, SECOND, Story};
@@ -272,41 +272,4 @@ fn known_bug_a_resend_of_a_marked_transfer_waits_for_a_stopped_group() {
     assert!(!is_called_whole(&mut story, payment));
     story.stop(&[b1, b2, b3]);
     assert_eq!(story.repeat(payment), story.half_applied(payment), "it gets no answer");
-}
-
-/// The old format has no record of a late posting. So if reconciling ends only in the new one, it misses the leg.
-#[test]
-#[should_panic(expected = "a whole transfer is called half applied")]
-fn known_bug_a_leg_that_is_posted_late_before_finalize_leaves_its_transfer_half_applied() {
-    for seed in 1..=40 {
-        let shape = Shape { is_upgrading: true, ..Shape::default() };
-        let mut story = Story::begin_as(shape, seed).unwrap();
-        let (payment, bob) = pay_beside_a_late_copy(&mut story).unwrap();
-        let (owners, nodes @ [_, lost @ ..]) = (story.nodes(0), story.nodes(1));
-
-        // The owner hears nothing of Bob's group until any copy has come. The operator resumes the group meanwhile.
-        story.start_all(&lost);
-        nodes.into_iter().for_each(|node| story.mute(node, &owners));
-        for _ in 0..2 {
-            story.wait(SECOND * 6).unwrap();
-            play_the_operator(&mut story.world, &|node, _| lost.contains(&node));
-        }
-        story.wait(SECOND * 2).unwrap();
-        story.resume(1).unwrap();
-        story.wait(SECOND * 45).unwrap();
-        story.world.inject(Fault::Mend);
-        let end = story.world.now() + SECOND * 10;
-        while story.count("legs_posted_late") == 0 && story.world.now() < end {
-            story.wait(MOMENT).unwrap();
-        }
-        if story.count("legs_posted_late") > 0 {
-            story.world.inject(Fault::Finalize);
-            story.wait(SECOND * 20).unwrap();
-            assert_eq!(story.balances(&[bob]), [9]);
-            assert!(
-                is_called_whole(&mut story, payment),
-                "a whole transfer is called half applied"
-            );
-        }
-    }
 }

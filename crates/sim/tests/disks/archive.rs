@@ -10,9 +10,9 @@ const LEADER: NodeId = 0;
 const FRONT: Endpoint = Endpoint { node: 0, lane: 0 };
 
 /// Call 1 is the first of 300 transfers, most of which are old enough for the archive.
-fn aged(is_upgrading: bool) -> Result<World, Violation> {
+fn aged() -> Result<World, Violation> {
     let limits = Limits { unsaved_bytes: 2_000, retained_bytes: 4_000, ..Limits::default() };
-    let shape = Shape { groups: 1, limits, is_upgrading, ..Shape::default() };
+    let shape = Shape { groups: 1, limits, ..Shape::default() };
     let mut world = World::new(shape, 1, Options::default());
     world.turn_on_archive(Default::default(), SECOND * 3, Span::from_millis(20));
     world.run_for(SECOND * 3)?;
@@ -58,7 +58,7 @@ fn requests_about(world: &World, call: usize) -> Vec<Request> {
 #[test]
 fn payments_go_on_and_old_requests_get_their_answers_once_it_is_back() -> Result<(), Violation> {
     for fault in [ArchiveFault::Hung, ArchiveFault::Down] {
-        let mut world = aged(false)?;
+        let mut world = aged()?;
         world.fail_archive(fault, SECOND * 3);
         let first = world.calls().len();
         for request in (0..40).flat_map(|it| requests_about(&world, 1 + 2 * it)).collect::<Vec<_>>()
@@ -79,7 +79,7 @@ fn payments_go_on_and_old_requests_get_their_answers_once_it_is_back() -> Result
 
 #[test]
 fn nodes_start_and_are_rebuilt_while_it_is_down() -> Result<(), Violation> {
-    let mut world = aged(false)?;
+    let mut world = aged()?;
     world.fail_archive(ArchiveFault::Down, SECOND * 100);
     for (node, loss) in
         [(0, Loss::Unsynced), (1, Loss::Everything), (2, Loss::Everything), (0, Loss::Everything)]
@@ -95,22 +95,12 @@ fn nodes_start_and_are_rebuilt_while_it_is_down() -> Result<(), Violation> {
     world.judge()
 }
 
-#[test]
-fn nothing_leaves_a_disk_before_an_upgrade_is_final() -> Result<(), Violation> {
-    let mut world = aged(true)?;
-    assert_eq!(world.coverage()["store: runs archived"], 0);
-    world.inject(Fault::Finalize);
-    world.run_for(SECOND * 5)?;
-    assert_ne!(world.coverage()["store: runs archived"], 0);
-    world.judge()
-}
-
 /// Every object that was ever stored is lost in turn. Each is mended from a copy if the replicas came from
 /// one another, and otherwise by copying another's book.
 #[test]
 fn no_history_depends_on_one_object() -> Result<(), Violation> {
     for rebuilt in [&[1, 2][..], &[]] {
-        let mut world = aged(false)?;
+        let mut world = aged()?;
         for &node in rebuilt {
             world.inject(Fault::Crash { node, loss: Loss::Everything, length: SECOND });
             world.run_for(SECOND * 24)?;
@@ -149,7 +139,7 @@ fn answers_old_requests(world: &mut World, kinds: usize) -> Result<bool, Violati
 #[test]
 fn a_move_of_two_replicas_does_not_spread_the_thirds_bad_objects() -> Result<(), Violation> {
     for outage in [0, 30] {
-        let mut world = aged(false)?;
+        let mut world = aged()?;
         (0..2).for_each(|_| world.inject(Fault::AddNode { region: 0 }));
         (1..3).for_each(|node| world.inject(Fault::Retire { node }));
         world.fail_archive(ArchiveFault::Down, SECOND * outage);
@@ -163,7 +153,7 @@ fn a_move_of_two_replicas_does_not_spread_the_thirds_bad_objects() -> Result<(),
 }
 
 fn beside_a_dead_node_and_a_lost_object(kinds: usize) -> Result<(), Violation> {
-    let mut world = aged(false)?;
+    let mut world = aged()?;
     world.inject(Fault::Crash { node: 2, loss: Loss::Unsynced, length: SECOND * 100 });
     lose_the_objects_of(&mut world, LEADER);
     world.run_for(SECOND)?;
@@ -184,7 +174,7 @@ fn a_resend_is_answered_although_its_leader_has_lost_the_object() -> Result<(), 
 #[test]
 fn a_leader_that_alone_cannot_reach_the_store_lends_its_group_until_it_can() -> Result<(), Violation>
 {
-    let mut world = aged(false)?;
+    let mut world = aged()?;
     world.cut_off_from_archive(Some(LEADER));
     assert!(answers_old_requests(&mut world, 5)?, "a request waits for the store");
     let handovers = world.coverage()["handovers"];
@@ -196,39 +186,9 @@ fn a_leader_that_alone_cannot_reach_the_store_lends_its_group_until_it_can() -> 
     world.judge()
 }
 
-fn cut_off_the_leader_of_an_upgraded_cluster(finalizes: bool) -> Result<(), Violation> {
-    let mut world = aged(true)?;
-    for _ in 0..5 {
-        world.archive_as_before_the_upgrade();
-        world.run_for(SECOND)?;
-    }
-    assert_ne!(world.coverage()["store: runs archived"], 0);
-    if finalizes {
-        world.inject(Fault::Finalize);
-    }
-    world.run_for(SECOND * 10)?;
-    world.cut_off_from_archive(Some(LEADER));
-    answers_old_requests(&mut world, 5)?;
-    world.run_for(SECOND * 60)?;
-    assert!(answers_old_requests(&mut world, 5)?, "a request waits for the store");
-    Ok(())
-}
-
-#[test]
-fn after_finalize_a_leader_that_cannot_reach_an_older_archive_lends_its_group() {
-    cut_off_the_leader_of_an_upgraded_cluster(true).unwrap();
-}
-
-/// The questions that find a better leader are of format 27.
-#[test]
-#[should_panic(expected = "a request waits for the store")]
-fn known_bug_before_finalize_a_leader_that_alone_cannot_reach_the_store_keeps_the_lead() {
-    cut_off_the_leader_of_an_upgraded_cluster(false).unwrap();
-}
-
 #[test]
 fn a_new_replica_that_cannot_reach_the_store_votes_and_does_not_lead() -> Result<(), Violation> {
-    let mut world = aged(false)?;
+    let mut world = aged()?;
     world.inject(Fault::Crash { node: LEADER, loss: Loss::Everything, length: SECOND * 25 });
     world.cut_off_from_archive(Some(LEADER));
     world.run_for(SECOND * 55)?;
@@ -242,7 +202,7 @@ fn a_new_replica_that_cannot_reach_the_store_votes_and_does_not_lead() -> Result
 fn no_lead_moves_while_the_store_fails_for_all_nodes() -> Result<(), Violation> {
     for fault in [ArchiveFault::Down, ArchiveFault::Hung, ArchiveFault::Flaky, ArchiveFault::Lying]
     {
-        let mut world = aged(false)?;
+        let mut world = aged()?;
         let handovers = world.coverage()["handovers"];
         world.fail_archive(fault, SECOND * 20);
         for paid in (1..400).step_by(20) {
@@ -257,7 +217,7 @@ fn no_lead_moves_while_the_store_fails_for_all_nodes() -> Result<(), Violation> 
 }
 
 fn move_node_2_while_the_store_is_down(seconds: i64) -> Result<World, Violation> {
-    let mut world = aged(false)?;
+    let mut world = aged()?;
     world.fail_archive(ArchiveFault::Down, SECOND * seconds);
     world.inject(Fault::AddNode { region: 0 });
     world.inject(Fault::Retire { node: 2 });
@@ -288,7 +248,7 @@ fn a_move_while_the_store_is_down_fills_a_dead_voters_place() -> Result<(), Viol
 
 /// Node 0 loses its objects. This returns so long after it has begun to copy another's book.
 fn mending_for(time: Span) -> Result<World, Violation> {
-    let mut world = aged(false)?;
+    let mut world = aged()?;
     let (fetches, deadline) = (world.coverage()["fetches"], world.now() + SECOND * 60);
     lose_the_objects_of(&mut world, LEADER);
     while world.coverage()["fetches"] == fetches {
@@ -371,7 +331,7 @@ fn books_are_mended_while_their_groups_pay_each_other() -> Result<(), Violation>
 
 /// Node 2 returns too far behind for the log, just after node 1 has died.
 fn only_the_leader_has_the_newest_entries(has_lost_objects: bool) -> Result<(), Violation> {
-    let mut world = aged(false)?;
+    let mut world = aged()?;
     world.inject(Fault::Pause { node: 2, length: SECOND * 16 });
     pay_promptly(&mut world, 150)?;
     world.inject(Fault::Crash { node: 1, loss: Loss::Unsynced, length: SECOND * 200 });

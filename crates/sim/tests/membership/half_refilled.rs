@@ -54,13 +54,3 @@ fn a_write_off_counts_a_half_refilled_replica_among_the_lost_voters() -> Ending 
     assert_eq!(run.plan.loss(), write_off::Loss::Unreplicated);
     Ok(())
 }
-
-/// Only the newest format saves that a replica is being refilled.
-#[test]
-#[should_panic(expected = "check: OneLog")]
-fn known_bug_before_finalize_a_release_of_a_half_refilled_replica_loses_a_transfer() {
-    let shape = Shape { is_upgrading: true, ..one_group_among(3, true) };
-    let mut story = half_refill(shape, true).unwrap();
-    story.then(Fault::Release { node: story.nodes::<3>()[1], group: 0 });
-    story.wait(secs(5)).unwrap();
-}

@@ -141,24 +141,6 @@ fn a_dropped_voter_is_taken_back_although_a_file_with_other_spares_has_not_sprea
     story.end(&[])
 }
 
-/// Only the newest format can say what the masters of another region have heard.
-#[test]
-#[should_panic(expected = "groups that have all their replicas do not serve")]
-fn known_bug_until_an_upgrade_is_final_one_missing_node_stops_all_regions_after_a_power_cut() {
-    let shape = Shape {
-        regions: 3,
-        nodes: 12,
-        groups: GROUPS,
-        real_store: false,
-        is_upgrading: true,
-        ..Shape::default()
-    };
-    let mut story = Story::begin_in(shape, Options::default()).unwrap();
-    story.cut_power(&[11], Loss::Unsynced).unwrap();
-    let whole = story.groups_apart_from(&[11]);
-    assert_eq!(story.led_groups(), whole, "groups that have all their replicas do not serve");
-}
-
 /// The missing node has no replica, and is one machine of seven.
 #[test]
 #[should_panic(expected = "the group waits for a node that it has never been on")]

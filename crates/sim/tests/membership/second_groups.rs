@@ -55,8 +55,8 @@ fn written_off_voters_wait_for_a_dropped_voter_that_is_alone_in_its_region() -> 
 }
 
 #[test]
-fn written_off_voters_wait_for_another_regions_survivor_before_an_upgrade_is_final() -> Ending {
-    let shape = Shape { regions: 2, groups: 4, is_upgrading: true, ..one_group_among(4, false) };
+fn written_off_voters_wait_for_another_regions_survivor() -> Ending {
+    let shape = Shape { regions: 2, groups: 4, ..one_group_among(4, false) };
     let (story, lost) = go_on_from_a_dropped_voter(shape)?;
     stay_held(story, lost)
 }

@@ -241,8 +241,7 @@ impl Book {
                 let firsts = Firsts::new(after, at, limit as usize);
                 Some(Missing::Statement(self.wallets.find(wallet)?, wallet, firsts))
             }
-            Scan::StatementBefore { wallet, before }
-            | Scan::StatementBetween { wallet, before, .. } => {
+            Scan::StatementBetween { wallet, before, .. } => {
                 let firsts = Firsts::newest((scan.floor(), before), at, limit as usize);
                 Some(Missing::Statement(self.wallets.find(wallet)?, wallet, firsts))
             }

@@ -9,7 +9,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use meridian_model::{GroupId, NodeId};
@@ -108,8 +108,6 @@ impl Services {
         };
         let is_mending = shelf.is_some_and(|it| it.archiving.mending.lock().source.is_some());
         let history = shelf.filter(|_| own.as_ref().and_then(RunArchive::newest).is_some());
-        // Before format 27, no leader would keep the old voter.
-        let keeps_old_voter = bucket.is_tended.load(Relaxed);
         let ours = || own.iter().flat_map(RunArchive::stubs).filter(|_| !is_move);
         for (custody, period) in copy.stubs().filter(|it| Some(it.1.oldest) <= until) {
             if custody.state().is_held || ours().any(|it| it.0.rows.name == custody.rows.name) {
@@ -119,7 +117,6 @@ impl Services {
             let found = bucket.check_answers(group).and_then(|()| bucket.find_landmark());
             let has_the_store = found.is_ok();
             let Err(failure) = found.and_then(|()| self.secure(custody)) else { continue };
-            // One of an earlier release hangs up.
             let ask = |inquiry| {
                 Some(bucket.ask::<Report>(from, &Question::Replica(group, inquiry))?.condition)
             };
@@ -133,10 +130,10 @@ impl Services {
                 // Otherwise it is this node's address, mount or key that is wrong, and it had better not lead.
                 let is_the_stores_fault =
                     has_the_store || matches!(condition, Some(Condition::Lacking));
-                if is_move && keeps_old_voter {
+                if is_move {
                     *bucket.write_failure.lock() = Some(failure.to_string());
                 }
-                let may_go_on = !is_move || keeps_old_voter && is_the_stores_fault;
+                let may_go_on = !is_move || is_the_stores_fault;
                 let may_take = may_go_on
                     && !is_mending
                     && history.is_none_or(|it| it.may_take_unread(copy, from).is_some());
@@ -152,7 +149,7 @@ impl Services {
                 others.retain(|&it| it != from && it != me);
                 self.sound_sources.lock().insert(group, others);
                 let is_the_best = || self.check_source(group, from).is_ok();
-                let may_take = keeps_old_voter && history.is_none() && is_the_best();
+                let may_take = history.is_none() && is_the_best();
                 return may_take.then_some(()).ok_or(failure.into());
             }
         }
@@ -162,11 +159,7 @@ impl Services {
     fn may_replace_a_voter(&self, group: GroupId, from: NodeId) -> bool {
         let bucket = &self.runs.bucket;
         let Ok(peers) = bucket.peers() else { return true };
-        match bucket.ask::<bool>(from, &Question::OnlyAdds(group, peers.me())) {
-            Some(only_adds) => !only_adds,
-            // Release 0.3.0 hangs up.
-            None => bucket.is_tended.load(Relaxed) || peers.has_moved(group),
-        }
+        bucket.ask::<bool>(from, &Question::OnlyAdds(group, peers.me())) != Some(true)
     }
 
     /// Answers [`Question::OnlyAdds`].
@@ -182,11 +175,7 @@ impl Services {
         self.runs.bucket.peers().ok()?.voters(group)
     }
 
-    /// Before format 27 it can only read them.
     fn secure(&self, custody: &Custody) -> Result<(), Failure> {
-        if !self.runs.bucket.is_tended.load(Relaxed) {
-            return custody.read_through();
-        }
         while !custody.state().is_held {
             self.closing.check().map_err(|error| Failure::Unknown(error.to_string()))?;
             match custody.step() {

@@ -164,8 +164,6 @@ pub struct Bucket {
     pub remote: OnceLock<Remote>,
     /// Why the last part that was to be stored was not.
     pub write_failure: Mutex<Option<String>>,
-    /// The cluster has format 27, so nodes keep copies of their own.
-    pub is_tended: AtomicBool,
     /// The last read to end has timed out.
     pub is_silent: AtomicBool,
     /// Whether a job of `book/readers.rs` is queued or under way.
@@ -187,11 +185,10 @@ impl Bucket {
     pub fn new(host: Arc<dyn Host>, counters: Arc<Counters>) -> Self {
         let cache = Mutex::new(Cache::new(CACHE_BYTES));
         let (remote, write_failure, landmarks, unhelpful, warned_at) = Default::default();
-        let (is_tended, archived_until, last_landmark_found) = Default::default();
+        let (archived_until, last_landmark_found) = Default::default();
         Self {
             remote,
             write_failure,
-            is_tended,
             is_silent: false.into(),
             is_seeking_readers: false.into(),
             archived_until,

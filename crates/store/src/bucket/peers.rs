@@ -1,4 +1,4 @@
-//! What nodes ask each other about the archive. Only from format 27.
+//! What nodes ask each other about the archive.
 
 use std::io;
 
@@ -13,8 +13,6 @@ pub trait Peers: Send + Sync {
     fn me(&self) -> NodeId;
     /// The nodes that should have a replica of the group.
     fn wanted(&self, group: GroupId) -> Vec<NodeId>;
-    /// Whether any other node ever should have.
-    fn has_moved(&self, group: GroupId) -> bool;
     /// Every node that may have one.
     fn holders(&self, group: GroupId) -> Vec<NodeId>;
     /// None unless this node's replica is one of them, and in service.

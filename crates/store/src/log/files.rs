@@ -8,7 +8,7 @@
 //! trusted, and that has the secret by which its frames are known (`record.rs`). Under another secret
 //! a file would seem unwritten, and be deleted, so the name has a checksum.
 //!
-//! No file tells that a later one exists. So from format 27 an empty file is named after the newest that has a frame.
+//! No file tells that a later one exists. So an empty file is named after the newest that has a frame.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -83,7 +83,6 @@ pub struct Files {
     folder: PathBuf,
     /// Only the upkeep sets it, and only the writer clears it.
     has_spare: AtomicBool,
-    pub notes_newest: AtomicBool,
 }
 
 impl Files {
@@ -92,7 +91,6 @@ impl Files {
         Self {
             host: host.clone(),
             has_spare: AtomicBool::new(host.has(&folder.join(SPARE))),
-            notes_newest: false.into(),
             folder,
         }
     }

@@ -84,11 +84,6 @@ pub struct LogFiles {
 }
 
 impl LogFiles {
-    /// Only once the folder's label has it.
-    pub fn raise_format(&self, format: meridian_model::Format) {
-        self.files.notes_newest.fetch_or(format >= 27, std::sync::atomic::Ordering::SeqCst);
-    }
-
     fn new(host: &Arc<dyn Host>, folder: &Path, size: LogSize, counters: Arc<Counters>) -> Self {
         Self {
             host: host.clone(),

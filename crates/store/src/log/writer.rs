@@ -110,7 +110,7 @@ impl Tail {
         let padded_end = end.next_multiple_of(PAGE_BYTES as u64).min(self.ready_bytes).max(end);
         let padded = self.frame.padded((padded_end - offset) as usize);
         file.write(padded, offset).and_then(|()| file.sync_data()).writing(path)?;
-        if !self.is_noted && self.log.files.notes_newest.load(Relaxed) {
+        if !self.is_noted {
             self.log.files.note_newest(name.number).writing(path)?;
             self.is_noted = true;
         }

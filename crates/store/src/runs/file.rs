@@ -6,12 +6,12 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::GroupId;
 use meridian_model::limits::run_descriptors;
-use meridian_model::{FORMAT_MIN, Format, GroupId};
 use parking_lot::Mutex;
 
 use super::sieve::Sieves;
@@ -45,7 +45,6 @@ type Unwanted = Arc<Mutex<Vec<PathBuf>>>;
 pub struct RunFolder {
     pub host: Arc<dyn Host>,
     path: PathBuf,
-    format: AtomicU32,
     next_number: AtomicU64,
     kept_free: AtomicU64,
     unclaimed: Mutex<BTreeSet<(GroupId, u64)>>,
@@ -96,7 +95,6 @@ impl RunFolder {
         Ok(Arc::new(Self {
             host: host.clone(),
             path,
-            format: FORMAT_MIN.into(),
             next_number,
             kept_free: AtomicU64::new(0),
             unclaimed,
@@ -154,16 +152,6 @@ impl RunFolder {
         self.unclaimed.lock().retain(|it| it.0 != group);
         let files = run_files(&*self.host, &self.path)?.into_iter().filter(|it| it.0 == group);
         Ok(files.map(|(_, number, _)| self.name(group, number, true)).collect())
-    }
-
-    /// The format in which new runs are written.
-    pub fn format(&self) -> Format {
-        self.format.load(SeqCst)
-    }
-
-    /// Only once the folder's label has it.
-    pub fn raise_format(&self, format: Format) {
-        self.format.fetch_max(format, SeqCst);
     }
 
     pub fn keep_free(&self, bytes: u64) {

@@ -10,7 +10,7 @@
 
 use std::io;
 
-use meridian_model::{Format, scatter};
+use meridian_model::scatter;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::{FileWriter, RunFile, Source};
@@ -22,8 +22,6 @@ const IDENTITIES_PER_LINE: u64 = 24;
 const LINE_BYTES: u64 = 64;
 /// A filter is built so many lines at a time.
 const WINDOW_LINES: u64 = 1_024;
-
-const FIRST_BOUND_FORMAT: Format = 27;
 
 pub const LINE_WORDS: usize = 8;
 
@@ -65,10 +63,6 @@ pub struct Origin {
 impl Origin {
     pub fn bound_salt(self) -> u64 {
         self.history ^ self.seed
-    }
-
-    pub fn salt_in(self, format: Format) -> u64 {
-        if format >= FIRST_BOUND_FORMAT { self.bound_salt() } else { self.history }
     }
 }
 

@@ -197,7 +197,7 @@ impl RunWriter {
         let mut hashes = Cursor::new(summary.roots[IDENTITIES.0]);
         hashes.seek(written, &[0, 0])?;
         let origin = filter::Origin { history: summary.history, seed: file.seed() };
-        let salt = origin.salt_in(file.folder.format());
+        let salt = origin.bound_salt();
         summary.filter_offset =
             filter::write(&mut file, summary.decisions, salt, &mut [(hashes, written)])?;
         Self { file, summary, digests }.close()

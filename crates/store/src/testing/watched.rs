@@ -52,7 +52,7 @@ pub fn founded() -> tempfile::TempDir {
 }
 
 fn label() -> Label {
-    Label { format: meridian_model::FORMAT, cluster: "test".into(), node: 1, shape: String::new() }
+    Label { cluster: "test".into(), node: 1, shape: String::new() }
 }
 
 /// A declined transfer, which needs no wallets.

@@ -139,9 +139,18 @@ fn a_lane_finds_all_that_a_read_needs_once_it_is_paged_in() {
             (Read::Page(Scan::Statement { wallet, after: edge }, end, 9), &|| {
                 book.statement(1, edge, end, 9).is_ok()
             }),
-            (Read::Page(Scan::StatementBefore { wallet, before: edge }, end, 9), &|| {
-                book.statement_before(1, (START, edge), end, 9).is_ok()
-            }),
+            (
+                Read::Page(
+                    Scan::StatementBetween {
+                        after: Position::end_of(Timestamp::ZERO),
+                        wallet,
+                        before: edge,
+                    },
+                    end,
+                    9,
+                ),
+                &|| book.statement_before(1, (START, edge), end, 9).is_ok(),
+            ),
         ];
         assert_eq!(page_in(&book, reads[kind].0), Paged::Done);
         assert!(reads[kind].1(), "{:?}", reads[kind].0);
@@ -174,7 +183,8 @@ fn a_statement_of_recent_lines_needs_no_object_store() {
     model.write(Some(&mut book), 1_500);
     // The newest of a wallet that has archived lines, and all of one that has none.
     for (slot, limit) in [(0, 3), (first_new, 1_000)] {
-        let scan = Scan::StatementBefore {
+        let scan = Scan::StatementBetween {
+            after: Position::end_of(Timestamp::ZERO),
             wallet: book.account(slot).wallet,
             before: Position::end_of(end),
         };

@@ -321,15 +321,6 @@ fn known_bug_replicas_that_all_have_a_bad_object_are_not_mended() {
 }
 
 #[test]
-fn an_empty_disk_needs_no_store_for_a_copy_from_release_0_3_0() {
-    let mut group = Group::new();
-    group.lose(&group.archive(0));
-    group.network.lock().remove(&0);
-    group.rebuild(1, 0);
-    assert_eq!(group.lacking(1), RUNS);
-}
-
-#[test]
 fn objects_that_the_store_never_answers_for_are_read_and_mended_from_their_copies() {
     let mut group = Group::new();
     let originals = group.archive(0);
@@ -348,17 +339,6 @@ fn a_book_whose_objects_the_store_never_answers_for_is_mended() {
     group.restart(0, group.bucket.clone());
     group.let_fail(0);
     assert!(group.mending() == [0], "it passes for an outage");
-}
-
-/// Only format 27 tends the archive, which the new node here never does.
-#[test]
-#[should_panic(expected = "the copy waits")]
-fn known_bug_until_an_upgrade_is_final_a_move_waits_for_the_store() {
-    let group = Group::new();
-    group.lose(&group.archive(0));
-    group.is_moving.store(true, SeqCst);
-    let new = group.open(3, create(), group.bucket.clone());
-    assert!(new.node.copy_from(&group.replicas[0].node).is_ok(), "the copy waits");
 }
 
 #[test]

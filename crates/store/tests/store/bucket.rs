@@ -70,10 +70,6 @@ impl Peers for Member {
         (0..self.nodes - 1).chain([last]).collect()
     }
 
-    fn has_moved(&self, _: GroupId) -> bool {
-        false
-    }
-
     fn holders(&self, _: GroupId) -> Vec<NodeId> {
         (0..self.nodes).collect()
     }

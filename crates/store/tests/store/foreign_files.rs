@@ -6,23 +6,22 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use meridian_engine::Book as _;
-use meridian_model::Format;
-use meridian_store::{Book, Label, Options, Store};
+use meridian_store::{Book, Options, Store};
 use tempfile::TempDir;
 
 use crate::model::Model;
 use crate::node::*;
 
-fn open(folder: &Path, format: Format, filter_bytes: u64) -> (Store, Book) {
+fn open(folder: &Path, filter_bytes: u64) -> (Store, Book) {
     let options = Options { filter_bytes, ..options() };
-    let (store, mut stored) = Store::open(folder, &Label { format, ..label() }, options).unwrap();
+    let (store, mut stored) = Store::open(folder, &label(), options).unwrap();
     (store, stored.remove(0).book)
 }
 
-fn written(format: Format) -> (TempDir, Model) {
+fn written() -> (TempDir, Model) {
     let (folder, mut model) = (tempfile::tempdir().unwrap(), Model::new(1));
-    Store::create(folder.path(), &Label { format, ..label() }, founding()).unwrap();
-    let (_store, mut book) = open(folder.path(), format, 0);
+    Store::create(folder.path(), &label(), founding()).unwrap();
+    let (_store, mut book) = open(folder.path(), 0);
     model.write(Some(&mut book), 1_500);
     save(&mut book, 1);
     (folder, model)
@@ -37,22 +36,20 @@ fn take_last_sector(from: &TempDir, to: &TempDir) {
 
 #[test]
 fn another_books_filter_hides_no_decision() {
-    for format in [26, 27] {
-        let (other, _) = written(format);
-        for (filter_bytes, is_running) in
-            [0, 1_024, 1 << 20].into_iter().flat_map(|bytes| [(bytes, false), (bytes, true)])
-        {
-            let (own, model) = written(format);
-            let running = is_running.then(|| open(own.path(), format, filter_bytes));
-            take_last_sector(&other, &own);
-            let (_store, book) = running.unwrap_or_else(|| open(own.path(), format, filter_bytes));
-            // A book that is damaged from its start is empty, and is never asked.
-            if book.wallets() == 0 {
-                assert!(book.damage().is_some());
-                continue;
-            }
-            let hidden = model.identities().filter(|&it| book.decision(it) == Ok(None)).count();
-            assert_eq!(hidden, 0, "format {format}, {filter_bytes} bytes, running: {is_running}");
+    let (other, _) = written();
+    for (filter_bytes, is_running) in
+        [0, 1_024, 1 << 20].into_iter().flat_map(|bytes| [(bytes, false), (bytes, true)])
+    {
+        let (own, model) = written();
+        let running = is_running.then(|| open(own.path(), filter_bytes));
+        take_last_sector(&other, &own);
+        let (_store, book) = running.unwrap_or_else(|| open(own.path(), filter_bytes));
+        // A book that is damaged from its start is empty, and is never asked.
+        if book.wallets() == 0 {
+            assert!(book.damage().is_some());
+            continue;
         }
+        let hidden = model.identities().filter(|&it| book.decision(it) == Ok(None)).count();
+        assert_eq!(hidden, 0, " {filter_bytes} bytes, running: {is_running}");
     }
 }

@@ -19,7 +19,7 @@ pub const FILTER_BYTES: u64 = 4_096;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn label() -> Label {
-    Label { format: meridian_model::FORMAT, cluster: "test".into(), node: 1, shape: "round".into() }
+    Label { cluster: "test".into(), node: 1, shape: "round".into() }
 }
 
 /// The log is small, so that tests reach its rotation and purging. So is the memory for filters.

@@ -131,16 +131,8 @@ impl<T> Dispatcher<T> {
         let is_full = cause == Cause::Node(Refusal::DiskFull.into());
         let needed = if is_full { wait * 2 } else { Span::ZERO };
         let hopeless = cause.is_permanent() || self.now + needed >= pending.deadline;
-        // A try that the deadline cut short says less than the failure before it. So does a node of
-        // the old release, which can only end the stream, once another has said that the request is too new.
-        let says_less = match (&cause, pending.last_cause.as_deref()) {
-            (
-                Cause::NoAnswer | Cause::Connection(_),
-                Some(Cause::Node(Failure::Refused(Refusal::NotFinalized))),
-            ) => true,
-            (Cause::NoAnswer, Some(_)) => hopeless,
-            _ => false,
-        };
+        // A try that the deadline cut short says less than the failure before it.
+        let says_less = hopeless && cause == Cause::NoAnswer && pending.last_cause.is_some();
         if !says_less {
             pending.last_cause = Some(Box::new(cause));
         }

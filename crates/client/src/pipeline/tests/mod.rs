@@ -30,8 +30,6 @@ enum Mood {
     /// Answers pings, and holds on to every item.
     Holding,
     Failing(Failure),
-    /// Cannot read any item, and ends the stream that brought it.
-    Outdated,
     /// Answers this many a millisecond in order, and refuses what would wait for over 50 ms.
     Finishing(usize),
 }
@@ -106,9 +104,7 @@ impl Wires for Nodes {
         node.received += batch.items();
         self.batches += 1;
         batch.for_each_request(|tag, request| node.held.push((tag, request.unwrap()))).unwrap();
-        if node.mood == Mood::Outdated && !node.held.is_empty() {
-            self.events.push((id, reset()));
-        } else if !matches!(node.mood, Mood::Paused | Mood::Dead | Mood::Finishing(_)) {
+        if !matches!(node.mood, Mood::Paused | Mood::Dead | Mood::Finishing(_)) {
             self.answer(id);
         }
     }
@@ -257,18 +253,6 @@ fn a_transfer_goes_to_its_leader_and_follows_it_when_it_moves() {
     let before = world.received();
     world.run(2_000, || vec![item.clone()]);
     assert_eq!(world.received(), [0, before[1] + 2_000, before[2]], "an older hint is ignored");
-}
-
-#[test]
-fn a_request_that_needs_an_upgrade_says_so_whichever_node_was_asked_last() {
-    let reason = Cause::Node(Refusal::NotFinalized.into());
-    for upgraded in 0..3 {
-        let mut world = World::new();
-        world.set_all(Mood::Outdated);
-        world.set(upgraded, Mood::Failing(Refusal::NotFinalized.into()));
-        world.submit(world.transfer_to(0));
-        assert_eq!(world.result().err(), Some(Error::Unknown(reason.clone())));
-    }
 }
 
 #[test]

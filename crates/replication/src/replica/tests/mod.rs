@@ -58,7 +58,6 @@ impl Scene {
         };
         let (founders, wanted) = (vec![0, 1, 2], wanted.to_vec());
         let topology = Arc::new(Topology {
-            format: meridian_model::FORMAT,
             epoch: 1,
             sharding: Sharding { regions: 1, shards: 1, groups: 1 },
             nodes: (0..6).map(node).collect(),
@@ -109,7 +108,6 @@ impl Scene {
             panic!("no greeting")
         };
         let header = Header {
-            format: wire::FormatTag::of(meridian_model::FORMAT),
             health_report: Default::default(),
             echo: Default::default(),
             backlog_ms: 0,

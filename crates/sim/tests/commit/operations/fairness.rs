@@ -144,15 +144,6 @@ fn a_flood_of_wide_lookups_gets_no_other_tokens_refused() {
     assert_eq!(refused_beside_a_flood(Bank::open(), |_, hold| Request::Find(hold)), 0);
 }
 
-/// The old format has no place for the token.
-#[test]
-#[should_panic(expected = "one caller has used up the limit")]
-fn known_bug_before_finalize_a_flood_of_wide_lookups_keeps_another_tokens_waiting() {
-    let bank = Bank::with(Shape { nodes: 9, is_upgrading: true, ..Shape::default() });
-    let waiting = refused_beside_a_flood(bank, |_, hold| Request::Find(hold));
-    assert_eq!(waiting, 0, "one caller has used up the limit");
-}
-
 /// The captures belong to the wallet that they pay.
 fn captures_refused_beside_a_flood(group: usize) -> usize {
     refused_beside_a_flood(Bank::open(), |bank, hold| {
@@ -174,8 +165,8 @@ fn a_flood_of_wide_captures_from_another_group_gets_no_other_tokens_refused() {
 }
 
 #[test]
-fn no_reference_of_a_wide_transfer_is_refused_or_put_off_in_either_format() {
-    let mut bank = Bank::with(Shape { nodes: 9, is_upgrading: true, ..Shape::default() });
+fn no_reference_of_a_wide_transfer_is_refused_or_put_off() {
+    let mut bank = Bank::open();
     let (payer, sharding) = (bank.euros[0], bank.world.topology().sharding);
     let wallets = Vec::from_iter((1_000..).filter(|&it| sharding.group_of(it) == 1).take(999));
     let changes = Vec::from_iter(wallets.iter().map(|&it| (it, 1)).chain([(payer, -999)]));
@@ -185,22 +176,12 @@ fn no_reference_of_a_wide_transfer_is_refused_or_put_off_in_either_format() {
     let payroll = Transfer { reference: "May".into(), ..bank.request(pay(&changes), None) };
     let identity = payroll.identity;
     bank.ask(Request::Transfer(payroll));
-    // How many of 200 were told it, and how many were sent to the journal. A lookup follows them.
-    let read = |bank: &mut Bank| {
-        let calls = [(); 200].map(|()| bank.call(Request::Reference(identity)));
-        let lookup = bank.call(Request::Find(identity));
-        bank.wait(ms(500));
-        let reply = |call: CallId| bank.world.calls()[call].reply();
-        assert!(matches!(reply(lookup), Some(Reply::Find { found: Found::Final(_), .. })));
-        [Some("May".into()), None]
-            .map(Reply::Reference)
-            .map(|wanted| calls.iter().filter(|&&it| reply(it) == Some(&wanted)).count())
-    };
-    let [told, sent_on] = read(&mut bank);
-    assert!((1..=40).contains(&told) && told + sent_on == 200, "{told} and {sent_on}");
-    bank.world.inject(Fault::Finalize);
-    bank.wait(ms(5_000));
-    assert_eq!(read(&mut bank), [200, 0]);
+    let calls = [(); 200].map(|()| bank.call(Request::Reference(identity)));
+    let lookup = bank.call(Request::Find(identity));
+    bank.wait(ms(500));
+    let reply = |call: CallId| bank.world.calls()[call].reply();
+    assert!(matches!(reply(lookup), Some(Reply::Find { found: Found::Final(_), .. })));
+    assert!(calls.iter().all(|&it| reply(it) == Some(&Reply::Reference("May".into()))));
     bank.end();
 }
 

@@ -6,7 +6,6 @@ mod full_batches;
 mod races;
 mod rejections;
 mod restarts;
-mod upgrade;
 
 use meridian_model::*;
 use meridian_sim::{CallId, Fault, Options, Shape, World};
