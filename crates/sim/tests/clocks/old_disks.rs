@@ -165,6 +165,17 @@ fn a_group_that_has_stopped_does_not_stop_the_others_at_the_next_step_or_restart
             "empty" => Fault::Crash { node: 3, loss: Loss::Everything, length: ms(1) },
             _ => Fault::Rot { node: 3, group: stopped, damage: Damage::Log, ticks: 1 },
         });
+        // The rot picks an entry at random, and spares an empty one.
+        for _ in 0..20 {
+            if harm == "damage" && !bank.world.coverage().contains_key("store: rotten entries") {
+                bank.world.inject(Fault::Rot {
+                    node: 3,
+                    group: stopped,
+                    damage: Damage::Log,
+                    ticks: 1,
+                });
+            }
+        }
         for (offset, restarted) in [(-1_000, 0..0), (-1_000, 0..4), (500, 0..0), (0, 0..4)] {
             bank.world.run_for(ms(10_000))?;
             let paid = bank.insist(0, &bank.payment_in(well))?;

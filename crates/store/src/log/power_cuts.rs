@@ -155,6 +155,9 @@ fn a_torn_write_is_found_whole_or_not_at_all() {
             let old = old_files.get(&inode).map_or(&[][..], |old| &old.1);
             if *old != new {
                 fs::write(path, tear(old, &new, &mut random)).unwrap();
+            } else if path.to_string_lossy().contains("/newest-") {
+                // A file is noted only after its first frame is synced.
+                fs::rename(path, &old_files[&inode].0).unwrap();
             }
         }
         let after = std::mem::replace(&mut life, Life::start(folder)).replicas;

@@ -47,6 +47,9 @@ fn frames_that_a_caller_left_in_a_reused_file_count_for_nothing() {
     let used = fs::read(newest_log(folder.path())).unwrap();
     drop(Node::open(folder.path()));
     fs::write(newest_log(folder.path()), used).unwrap();
+    // A file is noted only after its first write.
+    let log = folder.path().join("log");
+    fs::rename(log.join("newest-2"), log.join("newest-1")).unwrap();
     assert_eq!(entries_at_start(folder.path()), 1);
 }
 
