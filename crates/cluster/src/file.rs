@@ -28,7 +28,7 @@ pub struct ClusterFile {
     pub path: PathBuf,
     /// Random. Data folders and peers carry it, so that clusters cannot be mixed up.
     pub id: String,
-    /// Starts at 0 and rises with each change to the nodes, the pins or the credentials, and with each write-off or upgrade.
+    /// Starts at 0 and rises with each change to the nodes, the pins or the credentials, and with each write-off.
     pub epoch: u32,
     pub regions: u32,
     pub shards: u32,
@@ -39,7 +39,7 @@ pub struct ClusterFile {
     pub restored: Option<Restored>,
     #[serde(default)]
     pub settings: Settings,
-    /// See [`ClusterFile::format`].
+    /// See [`crate::Upgrade`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub formats: Vec<crate::Upgrade>,
     /// Simulated sources of time, for the masters that name no real one.

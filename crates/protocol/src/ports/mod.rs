@@ -351,6 +351,4 @@ pub enum Safeguard {
     Chain,
     /// Without it a participant releases what a hold does not reserve there, as release 0.3.0 did.
     Reservations,
-    /// Without it a node takes frames of a newer format than its own.
-    Formats,
 }
