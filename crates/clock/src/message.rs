@@ -8,7 +8,8 @@ use crate::master::Status;
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Question {
     pub nonce: u64,
-    pub wants_report: bool,
+    /// A node says for how long it will go by the answer's cover. Without that, a report is wanted.
+    pub used_for: Option<Span>,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -49,6 +50,8 @@ pub(crate) struct Report {
     pub restarted: Timestamp,
     /// How far its offset may be from that of another which has seen the same steps. `None` without a source.
     pub blindness: Option<Span>,
+    /// How far below and above its own offset those of other masters may be.
+    pub spread: (Span, Span),
     /// Its interval if it is live, and otherwise the one that it proposes.
     pub time: Option<Interval>,
     pub witness: Option<Witness>,

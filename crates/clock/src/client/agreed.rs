@@ -2,6 +2,7 @@
 
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
+use crate::master::UNSEEN_MAX;
 use crate::{Drift, Estimate};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,12 +21,14 @@ pub struct Agreed {
     pub offset: Span,
     /// How far the cover reaches below and above the interval.
     pub(super) reach: (Span, Span),
+    /// From then on the masters' covers may no longer reach back to ours, which must hold any step that goes unseen.
+    pub(super) stale_from: Monotonic,
     /// From then on its masters may have set their clocks.
     pub(super) expires: Monotonic,
 }
 
 impl Agreed {
-    pub const WORDS: usize = 7;
+    pub const WORDS: usize = 8;
 
     #[inline]
     pub fn read(self, now: Monotonic) -> Result<Reading, ClockRefusal> {
@@ -34,12 +37,15 @@ impl Agreed {
             return Err(ClockRefusal::Unsynchronised);
         }
         let (earliest, latest) = (interval.earliest - self.reach.0, interval.latest + self.reach.1);
-        Ok(Reading { interval, cover: Interval { earliest, latest }, offset: self.offset })
+        let unseen = if now < self.stale_from { Span::ZERO } else { UNSEEN_MAX };
+        let cover = Interval { earliest, latest }.widened(unseen);
+        Ok(Reading { interval, cover, offset: self.offset })
     }
 
     /// For publishing through atomics.
     pub fn to_words(self) -> [i64; Self::WORDS] {
-        let Self { estimate: Estimate { at, interval, .. }, offset, reach, expires } = self;
+        let Self { estimate: Estimate { at, interval, .. }, offset, reach, stale_from, expires } =
+            self;
         [
             at.as_nanos(),
             interval.earliest.as_nanos(),
@@ -47,19 +53,21 @@ impl Agreed {
             offset.as_nanos(),
             reach.0.as_nanos(),
             reach.1.as_nanos(),
+            stale_from.as_nanos(),
             expires.as_nanos(),
         ]
     }
 
     #[inline]
     pub fn from_words(words: [i64; Self::WORDS]) -> Self {
-        let [at, earliest, latest, offset, below, above, expires] = words;
+        let [at, earliest, latest, offset, below, above, stale_from, expires] = words;
         let [earliest, latest] = [earliest, latest].map(Timestamp::from_nanos);
         let (at, interval) = (Monotonic::from_nanos(at), Interval { earliest, latest });
         Self {
             estimate: Estimate { at, interval, drift: Drift::UNDER_MASTERS },
             offset: Span::from_nanos(offset),
             reach: (Span::from_nanos(below), Span::from_nanos(above)),
+            stale_from: Monotonic::from_nanos(stale_from),
             expires: Monotonic::from_nanos(expires),
         }
     }

@@ -36,8 +36,11 @@ pub const SAMPLE_LIFE: Span = Span::from_secs(10);
 /// With a longer period, samples would die between rounds.
 pub const POLL_MAX: Span = Span::from_secs(2);
 
-/// Half of how far one master can slew after its source before another's has stepped too.
-const SLEWED_APART: Span = Span::from_millis(2);
+/// A strong quorum leaves out this much of the covers at each end, which is all of them under honest
+/// sources. A smaller quorum adds as much, so the two still overlap.
+const COVER_SPARED: Span = Span::from_millis(2);
+/// An agreement is fresh for a window and this long.
+const FRESH: Span = Span::from_millis(300);
 
 /// The first gap between rounds while the clock refuses. It doubles up to the poll period, so a
 /// fleet that cannot synchronise asks little more of its masters than a healthy one.
@@ -201,7 +204,8 @@ impl Client {
             let is_due = |it: &Source| it.hurried_at(HURRY_GAP).is_some_and(|at| at <= now);
             self.sources.iter().position(is_due)?
         };
-        Some((place, self.sources[place].request(self.rng.random(), now)))
+        let used_for = self.options.window() * 2 + FRESH;
+        Some((place, self.sources[place].request(self.rng.random(), used_for, now)))
     }
 
     /// Takes a datagram that had arrived by `received`. `from` is `None` for an address that is no
@@ -280,56 +284,61 @@ impl Client {
             true => crate::agreement::most_overlap(&intervals),
             false => agreement,
         };
-        let last = self.read(now).ok().map(|it| it.interval);
+        let expected = self.agreed.map(|it| it.estimate.project(now));
         match agreement {
             // The last agreement was sound, and stays so as it ages.
             Agreement::TooFew => {}
-            Agreement::Within(interval) if last.and_then(|it| gap(it, interval)).is_none() => {
-                if !last.is_some_and(|last| self.is_only_slower(last, interval)) {
-                    self.adopt(interval, self.cover(interval, &heard), now);
-                }
+            Agreement::Within(interval) if expected.and_then(|it| gap(it, interval)).is_none() => {
+                self.adopt(interval, self.cover(interval, &heard), now);
             }
             // Two sound intervals would both hold true time, so an assumption has failed.
             Agreement::Within(_) | Agreement::Impossible => self.resync(now),
         }
     }
 
-    fn adopt(&mut self, interval: Interval, cover: Interval, now: Monotonic) {
-        let offsets = self.sources.iter().filter(|it| it.first_asked().is_some());
-        let offsets = offsets.filter_map(|it| Some(it.last_time()?.offset));
+    /// With no `cover`, the interval is enough to order by, however old it gets.
+    fn adopt(&mut self, mut interval: Interval, cover: Option<Interval>, now: Monotonic) {
         let first_asked = self.sources.iter().filter_map(Source::first_asked).min();
+        let mut expires = first_asked.unwrap_or(NEVER) + SAMPLE_LIFE;
+        if let Some((last, reading)) = self.agreed.zip(self.read(now).ok())
+            && self.is_only_slower(reading.interval, interval)
+        {
+            if now + self.options.poll * 2 < last.stale_from {
+                return;
+            }
+            (interval, expires) = (reading.interval, expires.min(last.expires));
+        }
+        let stale_from = cover.map_or(Monotonic::MAX, |_| now + self.options.window() + FRESH);
+        let cover = cover.unwrap_or(interval).hull(interval);
+        let heard = self.sources.iter().filter(|it| it.first_asked().is_some());
+        let offsets = heard.filter_map(|it| Some(it.last_time()?.offset));
         self.agreed = Some(Agreed {
             estimate: Estimate { at: now, interval, drift: Drift::UNDER_MASTERS },
             offset: agreed_offset(offsets, self.options.liars),
             reach: (interval.earliest - cover.earliest, cover.latest - interval.latest),
-            expires: first_asked.unwrap_or(NEVER) + SAMPLE_LIFE,
+            stale_from,
+            expires,
         });
     }
 
-    fn cover(&self, interval: Interval, heard: &[[Interval; 3]]) -> Interval {
+    fn cover(&self, interval: Interval, heard: &[[Interval; 3]]) -> Option<Interval> {
         let Quorums { time, strong, .. } = self.quorums();
-        let by = |quorum, kind: &dyn Fn([Interval; 3]) -> Interval| {
-            let said: Vec<_> = heard.iter().map(|&it| kind(it).hull(it[0])).collect();
-            agreed_by(quorum, &said).map(|it| it.hull(interval))
-        };
-        let covered = |margin| {
-            by(time, &|[_, across_offsets, cover]| cover.hull(across_offsets.widened(margin)))
-                .unwrap_or(interval)
-        };
-        if self.planted.is(Mistake::NoCover) {
-            interval
-        } else if self.options.has_far_regions {
-            covered(SLEWED_APART)
-        } else if time >= strong {
-            interval
-        } else {
-            // Another clock may have a strong quorum and so no margin, which leaves all of it to us.
-            let covered = covered(SLEWED_APART * 2);
-            by(strong, &|[_, across_offsets, _]| across_offsets).map_or(covered, |it| Interval {
-                earliest: it.earliest.max(covered.earliest),
-                latest: it.latest.min(covered.latest),
-            })
+        if time >= strong && !self.options.has_far_regions || self.planted.is(Mistake::NoCover) {
+            return None;
         }
+        let covers = Vec::from_iter(heard.iter().map(|it| it[2].hull(it[0])));
+        let covered = agreed_by(time, &covers).unwrap_or(interval);
+        if self.options.has_far_regions {
+            return Some(covered);
+        }
+        let spared =
+            heard.iter().map(|it| it[2].widened(COVER_SPARED * -1).hull(it[1]).hull(it[0]));
+        let covered = covered.widened(COVER_SPARED);
+        let strongly = agreed_by(strong, &Vec::from_iter(spared)).unwrap_or(covered);
+        Some(Interval {
+            earliest: strongly.earliest.max(covered.earliest),
+            latest: strongly.latest.min(covered.latest),
+        })
     }
 
     /// Whether slow paths have made an agreement wider than the last, which still serves. Such

@@ -41,10 +41,11 @@ impl Source {
         Self { options, ..Self::default() }
     }
 
-    pub fn request(&mut self, random: u64, now: Monotonic) -> Vec<u8> {
+    pub fn request(&mut self, random: u64, used_for: Span, now: Monotonic) -> Vec<u8> {
         self.asked += 1;
         self.wanted_from.take_if(|from| *from <= now);
-        let question = Question { nonce: self.requests.open(random, now), wants_report: false };
+        let question =
+            Question { nonce: self.requests.open(random, now), used_for: Some(used_for) };
         signed::encode(QUESTION, &question, self.options.key.as_ref())
     }
 

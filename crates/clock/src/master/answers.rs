@@ -49,17 +49,17 @@ impl Master {
             self.faults.distort(it.project(at), client, now)
         };
         if datagram.first() != Some(&QUESTION) {
-            let times = self.time(now).map(|time| {
+            let times = self.time(Span::ZERO, now).map(|time| {
                 let [a, b] = [received, left].map(|at| said(at, time.interval));
                 let bound = a.error_bound().max(b.error_bound());
                 (a.middle() - time.offset, b.middle() - time.offset, bound)
             });
             return Ok(ntp::answer(datagram, key, times)?.to_vec());
         }
-        let Question { nonce, wants_report } = signed::decode(QUESTION, datagram, key)?;
-        let time = if wants_report { None } else { self.time(now) };
+        let Question { nonce, used_for } = signed::decode(QUESTION, datagram, key)?;
+        let time = used_for.and_then(|it| self.time(it, now));
         let time = time.map(|it| it.map(|it| said(left, it)));
-        let report = wants_report.then(|| self.report(now).map(|it| said(left, it)));
+        let report = used_for.is_none().then(|| self.report(now).map(|it| said(left, it)));
         Ok(signed::encode(ANSWER, &Answer { nonce, held: left - received, time, report }, key))
     }
 
@@ -79,7 +79,7 @@ impl Master {
         self.line?.read(now).filter(|it| it.latest <= self.durable.0)
     }
 
-    fn time(&self, now: Monotonic) -> Option<Time> {
+    fn time(&self, used_for: Span, now: Monotonic) -> Option<Time> {
         let interval = self.interval(self.serving_clock(now)?, now);
         let others = self.source.across_offsets(now);
         let others = others.filter(|_| !self.planted.is(Mistake::TrustsOffset));
@@ -90,7 +90,12 @@ impl Master {
         Some(Time {
             interval,
             across_offsets,
-            cover: self.source.cover(now).unwrap_or(peers).hull(across_offsets),
+            cover: self
+                .source
+                .cover(used_for, now)
+                .unwrap_or(peers)
+                .hull(across_offsets)
+                .widened(self.far_margin(now)),
             offset: self.source.offset,
             has_lost_source: self.faults.lost_reference.is_some()
                 || self.options.has_source && self.source.blindness(now).is_none(),
@@ -127,6 +132,7 @@ impl Master {
             floor: self.floor(),
             restarted: self.durable.1,
             blindness: self.source.blindness(now),
+            spread: self.source.spread(),
             time: live.map(|it| self.interval(it, now)).or(proposed),
             witness,
             wish: self.wish.map(|it| it.project(now)),

@@ -40,6 +40,7 @@ use saved::Running;
 pub use saved::Saved;
 use setting::Proposal;
 use source::Source;
+pub use source::UNSEEN_MAX;
 pub use status::{Stage, Status, ask_status, decode_status};
 pub use steering::ABSORB_PPM;
 
@@ -150,7 +151,7 @@ impl Master {
             running.and_then(|it| Some(Running { line: it.line.resumed(now, ceiling)?, ..it }));
         let must_wait = running.is_none() && ceiling != Timestamp::ZERO;
         let mut source = Source::default();
-        source.set_offset(offset, Span::ZERO);
+        source.set_offset(offset, Default::default());
         let (line, is_witness) =
             (running.as_ref().map(|it| it.line), running.as_ref().is_some_and(|it| it.is_witness));
         let source = running.map_or(source, |it| it.source);
@@ -258,7 +259,7 @@ impl Master {
             step.zip(clock).filter(|_| self.planted.is(Mistake::FollowsSteps))
         {
             self.line = Some(Line::new(now, clock.middle() + step));
-            self.source.set_offset(offset, Span::ZERO);
+            self.source.set_offset(offset, Default::default());
         }
     }
 

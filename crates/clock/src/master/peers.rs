@@ -2,7 +2,8 @@
 
 use meridian_time::{Interval, Monotonic, Span};
 
-use super::{Master, Peer, ask_status};
+use super::source::UNSEEN_MAX;
+use super::{Master, Peer, ask_status, is_near};
 use crate::agreement::{agreed_by, agreed_offset};
 use crate::message::{Answer, Report};
 use crate::ntp::Reject;
@@ -70,6 +71,20 @@ impl Region {
 
     pub fn offset(&self) -> Span {
         agreed_offset(self.live().map(|it| it.status.offset), self.liars)
+    }
+
+    /// The time and the offset of a quorum of live masters that are all near one of them, and so near an honest one.
+    pub fn kept(&self, by_offset_too: bool) -> Option<(Interval, Span)> {
+        let live = || self.live().filter_map(|it| Some((it.time?, it.status.offset)));
+        let groups = live().map(|(time, offset)| {
+            let is_with = |it: &(Interval, Span)| {
+                is_near(it.0, time) && (!by_offset_too || (it.1 - offset).abs() <= UNSEEN_MAX)
+            };
+            Vec::from_iter(live().filter(is_with))
+        });
+        let group = groups.max_by_key(Vec::len)?;
+        let time = agreed_by(self.quorums.time, &Vec::from_iter(group.iter().map(|it| it.0)))?;
+        Some((time, agreed_offset(group.iter().map(|it| it.1), self.liars)))
     }
 
     pub fn is_all_heard(&self) -> bool {

@@ -10,7 +10,7 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use super::line::Line;
 use super::peers::Region;
 use super::source::UNSEEN_MAX;
-use super::{AHEAD, Master, Stage, is_near};
+use super::{AHEAD, Master, NEAR, Stage, is_near};
 use crate::estimate::{gap, is_narrow, overlap};
 use crate::message::{Report, Witness};
 use crate::planted::Mistake;
@@ -45,7 +45,7 @@ impl Master {
             let time = proposal.time.project(now);
             let near = regions[0].count(|it| it.time.is_some_and(|it| is_near(it, time)));
             if near >= regions[0].quorums.time {
-                return self.set_clock(proposal, now);
+                return self.set_clock(proposal, &regions[0], now);
             }
         }
         self.wish = None;
@@ -57,10 +57,18 @@ impl Master {
         self.proposal = proposal.ok().or(self.proposal);
     }
 
-    fn set_clock(&mut self, proposal: Proposal, now: Monotonic) {
+    fn set_clock(&mut self, proposal: Proposal, ours: &Region, now: Monotonic) {
         let time = proposal.time.project(now).middle();
         self.line = Some(Line::new(now, time));
-        self.source.set_offset(proposal.offset, proposal.error);
+        // We take over the doubts of those whom we follow.
+        let followed = ours.reports.iter().filter(|it| {
+            (it.is_live || it.witness.is_some())
+                && (it.status.offset - proposal.offset).abs() <= NEAR
+        });
+        let widest = followed
+            .fold((Span::ZERO, Span::ZERO), |a, it| (a.0.max(it.spread.0), a.1.max(it.spread.1)));
+        self.source
+            .set_offset(proposal.offset, (widest.0 + proposal.error, widest.1 + proposal.error));
         if let Some(far) = proposal.far.filter(|_| self.has_served()) {
             // Our source may have just taken a step that theirs has yet to.
             self.source.keep_covered(far.project(now), now);
@@ -82,23 +90,31 @@ impl Master {
             return Err(Stage::Quiet { left: self.quiet_from - now });
         } else if self.options.has_source && self.source.narrow_time(now).is_none() {
             return Err(Stage::NoSource);
-        } else if let Some(time) = ours.time() {
-            let is_usable = is_narrow(time) || self.explains(time, ours.offset(), now);
-            return is_usable.then(|| self.follow(time, ours.offset(), now)).ok_or(Stage::NoQuorum);
+        } else if let Some((time, offset)) = ours.kept(false) {
+            let is_usable = is_narrow(time) || self.explains(time, offset, now);
+            return is_usable.then(|| self.follow(time, offset, now)).ok_or(Stage::NoQuorum);
         } else if ours.reports.len() < ours.quorums.time {
             return Err(Stage::NoQuorum);
-        } else if let Some((time, offset)) =
-            far.iter().find_map(|it| Some((it.time()?, it.offset())))
-        {
+        }
+        let witness = self.follow_witness(regions, now);
+        if let Some((time, offset)) = far.iter().find_map(|it| it.kept(true)) {
+            // A witness knows better which steps our sources have taken, unless it was long without them.
+            let has_watched = self.source.blindness(now).is_some_and(|it| it < UNSEEN_MAX);
+            let fits =
+                |it: &(Proposal, bool)| it.1 && has_watched && is_near(it.0.time.interval, time);
             let far = Some(Estimate { at: now, interval: time, drift: Drift::UNDER_MASTERS });
-            return Ok(Proposal { far, ..self.follow(time, offset, now) });
+            return Ok(witness
+                .filter(fits)
+                .map_or(Proposal { far, ..self.follow(time, offset, now) }, |it| it.0));
+        } else if far.iter().any(|it| it.time().is_some()) {
+            return Err(Stage::NoQuorum);
         }
         let is_patient = now < self.started + PATIENCE;
         if is_patient && far.iter().any(|it| it.reports.len() < it.quorums.time) {
             return Err(Stage::NoQuorum);
         }
         // A witness that we had no reason to expect may have a broken counter, so it is the last resort.
-        match self.follow_witness(regions, now) {
+        match witness {
             Some((proposal, true)) => Ok(proposal),
             _ if is_patient && !ours.is_all_heard() => Err(Stage::NoQuorum),
             witness => match self.agree_to_restart(ours, far) {
@@ -141,8 +157,14 @@ impl Master {
             (witnesses.len() > ours.liars, witnesses.len() >= ours.quorums.time);
         if let Some(source) = self.source.time(now) {
             witnesses.retain(|&(it, offset)| self.explains(it.time, offset, now));
-            let offset = witnesses.iter().map(|it| it.1).min_by_key(|it| it.abs())?;
-            let is_expected = are_many || (offset - self.source.offset).abs() <= UNSEEN_MAX;
+            let is_shared = |offset: Span| {
+                witnesses.iter().filter(|it| (it.1 - offset).abs() <= UNSEEN_MAX).count()
+                    > ours.liars
+            };
+            let offset =
+                witnesses.iter().map(|it| it.1).min_by_key(|&it| (!is_shared(it), it.abs()))?;
+            let is_expected =
+                is_shared(offset) || (offset - self.source.offset).abs() <= UNSEEN_MAX;
             return Some((self.follow(source.shifted(offset), offset, now), is_expected));
         }
         let lag = |it: Witness| if are_a_quorum { Span::ZERO } else { it.lag };

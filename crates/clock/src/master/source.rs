@@ -13,9 +13,11 @@ use crate::estimate::{is_narrow, overlap};
 use crate::{Drift, Estimate};
 
 /// Every master that serves sees a larger step.
-pub(super) const UNSEEN_MAX: Span = Span::from_nanos(4 * ERROR_BOUND_MAX.as_nanos());
+pub const UNSEEN_MAX: Span = Span::from_nanos(4 * ERROR_BOUND_MAX.as_nanos());
 /// Sources step within 5 s of each other, and a master hears of that a poll later.
-const COVERED: Span = Span::from_millis(6_500);
+const APART_MAX: Span = Span::from_millis(5_600);
+/// That, and the longest for which a node goes by a cover.
+const KEPT: Span = Span::from_secs(14);
 /// Samples are merged for so long, which bounds their number.
 const SLICE: Span = Span::from_millis(250);
 /// A master that has not heard its source for this long says so.
@@ -32,7 +34,7 @@ pub(super) struct Source {
     others: (Span, Span),
     /// How far the offset may be from that of a master which has booked the same steps.
     doubt: Span,
-    /// What it has lately said, plus the offset of the time. Oldest first.
+    /// What it has lately said, plus any of those offsets. Oldest first.
     recent: VecDeque<Estimate>,
 }
 
@@ -47,37 +49,47 @@ impl Source {
         if let Some(step) = step {
             self.book(step * -1, before.error_bound() + said.error_bound());
         }
+        // After a long silence, a step can hide in the drift.
+        self.doubt = self.doubt.max(before.width()).min(UNSEEN_MAX);
         self.known = Some(Estimate { interval: both.unwrap_or(said), ..sample });
         self.last_width = said.width();
-        self.keep_covered(said.shifted(self.offset), now);
+        self.keep_covered(said.shifted(self.others.0).hull(said.shifted(self.others.1)), now);
         step
     }
 
     /// Adds `by` to the offset, where the right amount is known only within `error`.
     pub fn book(&mut self, by: Span, error: Span) {
+        let spread = self.spread();
         self.offset += by;
         self.doubt = (self.doubt + error).min(UNSEEN_MAX);
         let (mut least, mut most) = (self.others.0 + by - error, self.others.1 + by + error);
         if by.abs() <= UNSEEN_MAX + error {
             (least, most) = (least.min(self.others.0), most.max(self.others.1));
         }
-        let reach = UNSEEN_MAX.max(error);
+        let reach = UNSEEN_MAX.max(error).max(spread.0).max(spread.1);
         self.others = (least.max(self.offset - reach), most.min(self.offset + reach));
     }
 
-    pub fn set_offset(&mut self, offset: Span, error: Span) {
-        (self.offset, self.doubt, self.others) = (offset, error, (offset - error, offset + error));
+    pub fn set_offset(&mut self, offset: Span, (below, above): (Span, Span)) {
+        self.doubt = self.doubt.max(below + above).min(UNSEEN_MAX);
+        (self.offset, self.others) = (offset, (offset - below, offset + above));
+    }
+
+    pub fn spread(&self) -> (Span, Span) {
+        (self.offset - self.others.0, self.others.1 - self.offset)
     }
 
     /// Every master has been heard, and these are their offsets. One that is further from zero than ours allows for ours.
     pub fn compare(&mut self, offsets: impl Iterator<Item = Span>) {
         let (least, most) = (self.offset.min(Span::ZERO), self.offset.max(Span::ZERO));
-        (self.others, self.doubt) = ((self.offset, self.offset), Span::ZERO);
+        self.others = (self.offset, self.offset);
+        let mut furthest = Span::ZERO;
         for theirs in offsets {
             let nearer = theirs.clamp(least, most);
             self.others = (self.others.0.min(nearer), self.others.1.max(nearer));
-            self.doubt = self.doubt.max((nearer - self.offset).abs());
+            furthest = furthest.max((theirs - self.offset).abs());
         }
+        self.doubt = self.doubt.min(furthest);
     }
 
     /// Gives up to `most` of the offset back.
@@ -85,12 +97,11 @@ impl Source {
         let shrunk = |it: Span| it - it.clamp(most * -1, most);
         (self.offset, self.others) =
             (shrunk(self.offset), (shrunk(self.others.0), shrunk(self.others.1)));
-        self.doubt = self.doubt.min(self.others.1 - self.others.0);
     }
 
     /// The cover holds `time` for the next few seconds.
     pub fn keep_covered(&mut self, time: Interval, now: Monotonic) {
-        self.recent.retain(|it| (Span::ZERO..=COVERED + SLICE).contains(&(now - it.at)));
+        self.recent.retain(|it| (Span::ZERO..=KEPT + SLICE).contains(&(now - it.at)));
         match self.recent.back_mut() {
             Some(slice) if now - slice.at < SLICE => {
                 let then = Estimate { at: now, interval: time, ..*slice }.project(slice.at);
@@ -117,9 +128,10 @@ impl Source {
     }
 
     /// While the source is lost, other masters may slew after a step that this one has missed.
-    pub fn cover(&self, now: Monotonic) -> Option<Interval> {
+    pub fn cover(&self, used_for: Span, now: Monotonic) -> Option<Interval> {
         let slewed = Estimate { drift: Drift::UNDER_MASTERS, ..self.known? }.project(now);
-        let recent = self.recent.iter().map(|it| it.project(now));
+        let since = self.known?.at - APART_MAX - used_for - SLICE;
+        let recent = self.recent.iter().filter(|it| it.at >= since).map(|it| it.project(now));
         Some(recent.fold(slewed.shifted(self.offset), Interval::hull))
     }
 

@@ -14,7 +14,9 @@ pub const ABSORB_PPM: i64 = 100;
 /// How much more of a step one master may have absorbed than another has lately reported.
 const LEAD_MAX: Span = Span::from_micros(300);
 /// Offsets that differ by no more than this and their masters' blindness are of the same steps.
-const ALIKE: Span = Span::from_millis(2);
+const ALIKE: Span = LEAD_MAX.ppm(2_000_000);
+/// Blinder masters may absorb a larger step than their covers hold, unless it reaches all regions within 5 s.
+const FAR_MARGIN_MAX: Span = Span::from_millis(2);
 /// The ceiling is raised, and so written, this often.
 const SAVING: Span = Span::from_secs(1);
 
@@ -52,6 +54,13 @@ impl Master {
             }
             Stage::Saving
         };
+    }
+
+    /// Our share of how far another region may be from us although its offset is like ours.
+    pub(super) fn far_margin(&self, now: Monotonic) -> Span {
+        let has_far = self.links.iter().any(|it| it.peer.region != self.region());
+        let blindness = self.source.blindness(now).unwrap_or(FAR_MARGIN_MAX);
+        (blindness + LEAD_MAX).min(FAR_MARGIN_MAX) * i64::from(has_far)
     }
 
     /// A source that leaves the time of a quorum has gone wrong unseen, or our counter has.

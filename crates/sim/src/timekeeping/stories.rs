@@ -112,8 +112,7 @@ fn a_step_costs_no_pause_and_is_absorbed() -> Ending {
         assert!(run.widest_cover() < if regions == 1 { millis(1) } else { millis(6) });
         run.run_for(secs(520))?;
         assert_eq!(run.offset(), Span::ZERO);
-        run.is_true = true;
-        run.run_for(secs(5))?;
+        assert!(run.read(0).unwrap().interval.contains(run.now() + millis(by)));
         run.assert_never_refused();
     }
     Ok(())

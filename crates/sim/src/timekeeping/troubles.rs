@@ -18,7 +18,7 @@ enum Sources {
     Honest,
     /// All take the same steps, up to 5 s apart.
     Stepping,
-    /// All take the same steps, which they can all see. A region may be a minute late.
+    /// All take the same steps, and a region may be a minute late. Every master sees each, so none is away meanwhile.
     Late,
     /// Any of them step by anything at any time.
     Wild,
@@ -92,7 +92,7 @@ impl Run {
             if climate.has_liars {
                 self.lie();
             }
-            if climate.has_outages {
+            if climate.has_outages && climate.sources != Sources::Late {
                 self.take_down(climate, until);
             }
             if climate.has_cuts && self.dice.percent(40) {
