@@ -10,7 +10,6 @@ pub fn ms(millis: i64) -> Span {
 
 pub struct Bank {
     pub world: World,
-    joins: bool,
 }
 
 impl Bank {
@@ -19,9 +18,8 @@ impl Bank {
         without: Option<meridian_engine::Safeguard>,
     ) -> Result<Self, Violation> {
         let trace = std::env::var("TRACE").map_or(0, |level| level.parse().unwrap());
-        let joins = without != Some(meridian_engine::Safeguard::Joining);
         let options = Options { without: without.map(Safeguard::Engine), trace };
-        let mut bank = Self { world: World::new(shape, 1, options), joins };
+        let mut bank = Self { world: World::new(shape, 1, options) };
         bank.world.run_for(ms(5_000))?;
         let terms =
             Terms { currency: Currency(*b"EUR"), opening_balance: 10_000, overdraft_limit: 0 };
@@ -47,7 +45,7 @@ impl Bank {
 
     /// Node 0 tells the time and all sources step. How far above that is node 3's, asked after `wait`?
     pub fn rise_across_step(&mut self, offset: Span, wait: Span) -> Result<Span, Violation> {
-        let said = self.last_word_of(0)?;
+        let said = self.insist(0, &Request::Now)?;
         self.step(offset);
         self.world.run_for(wait)?;
         let told = self.insist_across_cut(3, &Request::Now)?;
@@ -119,26 +117,40 @@ impl Bank {
         panic!("node {node} never answered {request:?}")
     }
 
-    /// For a node that too few others can bear out. It must refuse until the cuts are mended.
+    /// If the node finds no second clock on its side of the cuts, they are mended.
     pub fn insist_across_cut(
         &mut self,
         node: NodeId,
         request: &Request,
     ) -> Result<Timestamp, Violation> {
-        if self.joins {
-            assert_eq!(self.try_for(ms(5_000), node, request)?, None, "node {node} is cut off");
-            self.world.inject(Fault::Mend);
+        if let Some(told) = self.try_for(ms(5_000), node, request)? {
+            return Ok(told);
         }
+        self.world.inject(Fault::Mend);
         self.insist(node, request)
     }
 
-    /// The time that it tells, or the highest that anyone has told if it has yet to join.
-    pub fn last_word_of(&mut self, node: NodeId) -> Result<Timestamp, Violation> {
-        if self.world.lanes_of(node).all(|it| it.clock_waits_for.is_none()) {
-            return self.insist(node, &Request::Now);
+    /// The node must tell the time within three seconds, and above what was said.
+    #[track_caller]
+    pub fn assert_goes_on(&mut self, node: NodeId, said: Option<Timestamp>) {
+        self.world.run_for(ms(10)).unwrap();
+        let told = self.try_for(ms(3_000), node, &Request::Now).unwrap();
+        assert!(said.is_some() && told > said, "{told:?} after {said:?}");
+        self.world.judge_timing().unwrap();
+    }
+
+    /// The highest time that the node tells, if it is asked five times a second for so long.
+    pub fn last_time_told(
+        &mut self,
+        node: NodeId,
+        within: Span,
+    ) -> Result<Option<Timestamp>, Violation> {
+        let (end, mut said) = (self.world.now() + within, None);
+        while self.world.now() < end {
+            said = said.max(self.try_for(ms(1), node, &Request::Now)?);
+            self.world.run_for(ms(200))?;
         }
-        let replies = self.world.calls().iter().filter_map(|it| it.reply());
-        Ok(replies.filter_map(timestamp_of).max().expect("the wallets were opened"))
+        Ok(said)
     }
 
     /// As `insist`, but it gives up after `length`.
@@ -158,7 +170,7 @@ impl Bank {
         Ok(None)
     }
 
-    /// As the nodes see a step of all their sources.
+    /// As if all masters had lost their disks, and then followed a step of their sources.
     pub fn step_all_back(&mut self, by: Span) {
         for node in self.world.node_ids() {
             self.world.inject(Fault::Delusion { node, by: by * -1, length: ms(600_000) });
@@ -214,8 +226,7 @@ impl Bank {
         }
     }
 
-    /// As an operator must after a power cut that `lost` have not come back from. It takes 8 s, which is
-    /// less than the wait for missing machines.
+    /// As an operator must after a power cut that `lost` have not come back from. It takes 8 s.
     pub fn write_off(&mut self, lost: &[NodeId]) -> Result<(), Violation> {
         self.world.run_for(ms(8_000))?;
         self.world.inject(Fault::WriteOff { groups: vec![], lost: lost.to_vec() });

@@ -68,27 +68,24 @@ fn one_client_stays_in_order_beside_three_frozen_machines() {
     }
 }
 
-/// Only the two know of the time that they told, and the write-off is the decision not to wait for them.
+/// Only the two know of the time that they told.
 fn after_writing_off_two_that_told_the_time() -> (Bank, Timestamp) {
     let (mut bank, said) = after_draining_two_that_told_the_time().unwrap();
     bank.world.run_for(ms(1_000)).unwrap();
-    (2..5).for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: vec![0, 1] }));
+    bank.world.inject(Fault::WriteOff { groups: vec![], lost: vec![0, 1] });
     (bank, said)
 }
 
 #[test]
-#[should_panic(expected = "time goes back after a write-off")]
-fn known_bug_a_write_off_of_two_machines_forgets_the_time_that_they_told_another_client() {
+fn a_write_off_of_two_machines_forgets_no_time_that_they_told_another_client() {
     let (mut bank, said) = after_writing_off_two_that_told_the_time();
     let told = bank.try_for(ms(20_000), 2, &Request::Now).unwrap();
-    assert!(told.is_none_or(|it| it > said), "time goes back after a write-off");
+    assert!(told > Some(said), "time goes back after a write-off");
 }
 
 #[test]
 fn now_does_not_go_back_for_one_client_after_a_write_off_and_a_step_back() {
     let (mut bank, said) = after_writing_off_two_that_told_the_time();
-    assert!(bank.insist(2, &Request::Now).unwrap() < said, "the story has not come about");
-    assert!(is_behind(&ask(&mut bank, 2, &Request::Now, said)));
     assert!(insist(&mut bank, 2, &Request::Now, said) > said);
 }
 

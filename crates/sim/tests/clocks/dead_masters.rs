@@ -35,25 +35,8 @@ fn a_region_in_holdover_keeps_order_beside_those_that_have_followed_a_step() {
     }
 }
 
-/// Its neighbours may be on a line that the other regions have left, and it has only their word.
 #[test]
-fn a_node_that_joins_by_two_that_hear_no_master_waits_as_they_do() {
-    let mut bank = Bank::open(Shape { regions: 3, nodes: 9, ..Shape::default() }, None).unwrap();
-    bank.world.run_for(ms(8_000)).unwrap();
-    for node in [3, 6] {
-        bank.world.inject(Fault::SlowTime { node, lag: ms(-60_000), length: ms(60_000) });
-    }
-    bank.world.run_for(ms(2_000)).unwrap();
-    bank.restart_processes([0]).unwrap();
-    bank.insist(0, &Request::Now).unwrap();
-    let asked = bank.world.now();
-    bank.insist(0, &Request::Now).unwrap();
-    let waited = bank.world.now() - asked;
-    assert!(waited > ms(60), "it waited only {waited}");
-}
-
-#[test]
-fn a_node_that_restarts_joins_while_the_other_regions_are_in_holdover() {
+fn a_node_that_restarts_serves_while_the_other_regions_are_in_holdover() {
     let mut bank = Bank::open(Shape { regions: 3, ..Shape::default() }, None).unwrap();
     bank.world.run_for(ms(8_000)).unwrap();
     for node in [1, 2] {
@@ -61,7 +44,7 @@ fn a_node_that_restarts_joins_while_the_other_regions_are_in_holdover() {
     }
     bank.world.run_for(ms(2_000)).unwrap();
     bank.restart_processes([0]).unwrap();
-    assert!(bank.try_for(ms(2_000), 0, &Request::Now).unwrap().is_some(), "it does not join");
+    assert!(bank.try_for(ms(2_000), 0, &Request::Now).unwrap().is_some(), "it does not serve");
 }
 
 /// Node 2 is cut off and its masters have lost their sources, so the others follow a step without it.
@@ -70,7 +53,7 @@ fn a_frozen_machine_does_not_bear_out_one_whose_masters_missed_a_step() {
     let length = ms(60_000);
     for settled in (10_000..13_000).step_by(230) {
         let shape =
-            Shape { regions: 3, wan_delay: ms(1), following_masters: true, ..Shape::default() };
+            Shape { regions: 3, wan_delay: ms(1), ..Shape::default() };
         let mut bank = Bank::open(shape, None).unwrap();
         bank.world.run_for(ms(9_000)).unwrap();
         bank.part(&[2], &[1], ms(settled));
@@ -95,7 +78,7 @@ fn a_frozen_machine_does_not_bear_out_one_whose_masters_missed_a_step() {
 fn a_restart_beside_a_dead_node_stops_no_clock_whose_masters_are_in_holdover() {
     for (regions, wan_delay) in [(1, 0), (3, 1), (3, 40)] {
         let shape = Shape { regions, lanes: 2, wan_delay: ms(wan_delay), ..Shape::default() };
-        let mut bank = Bank::open(Shape { following_masters: true, ..shape }, None).unwrap();
+        let mut bank = Bank::open(shape, None).unwrap();
         bank.world.run_for(ms(9_000)).unwrap();
         bank.kill([1]);
         for master in 0..5 {
@@ -111,4 +94,39 @@ fn a_restart_beside_a_dead_node_stops_no_clock_whose_masters_are_in_holdover() {
             assert!(paid.is_some(), "payments wait for the sources: {regions}, {wan_delay}");
         }
     }
+}
+
+/// Node 2 is dead, as is any retired fourth, and the other two hear no master for 8 s.
+fn deaf_beside_dead_nodes(nodes: u16) -> Bank {
+    let mut bank = Bank::open(Shape { nodes, ..Shape::default() }, None).unwrap();
+    (3..nodes).for_each(|node| bank.world.inject(Fault::Retire { node }));
+    bank.world.run_for(ms(20_000)).unwrap();
+    bank.kill(2..nodes);
+    for node in 0..2 {
+        bank.world.inject(Fault::SlowTime { node, lag: ms(-60_000), length: ms(8_000) });
+    }
+    bank.world.run_for(ms(2_000)).unwrap();
+    bank
+}
+
+#[test]
+fn a_pause_beside_a_dead_and_a_retired_node_stops_no_clock_whose_masters_are_silent() {
+    for (nodes, asked) in [(3, 0), (3, 1), (4, 0), (4, 1)] {
+        let mut bank = deaf_beside_dead_nodes(nodes);
+        for length in [600, 3_000, 450].map(ms) {
+            bank.world.inject(Fault::Pause { node: 1, length });
+            bank.world.run_for(length).unwrap();
+            let told = bank.try_for(ms(300), asked, &Request::Now).unwrap();
+            assert!(told.is_some(), "{nodes} nodes wait for their masters after {length}");
+        }
+    }
+}
+
+#[test]
+fn a_restart_beside_a_dead_node_stops_no_clock_whose_masters_are_silent() {
+    let mut bank = deaf_beside_dead_nodes(3);
+    bank.world.inject(Fault::SlowTime { node: 1, lag: Span::ZERO, length: Span::ZERO });
+    bank.restart_processes([1]).unwrap();
+    let told = bank.try_for(ms(2_000), 0, &Request::Now).unwrap();
+    assert!(told.is_some(), "the clocks wait for their masters");
 }

@@ -16,13 +16,13 @@ const A: NodeId = 0;
 const B: NodeId = 1;
 const C: NodeId = 2;
 
-fn three(stock_masters: bool) -> Result<Bank, Violation> {
-    Bank::open(Shape { stock_masters, lanes: 2, ..Shape::default() }, None)
+fn three() -> Result<Bank, Violation> {
+    Bank::open(Shape { lanes: 2, ..Shape::default() }, None)
 }
 
-fn twelve(stock_masters: bool) -> Result<Bank, Violation> {
+fn twelve() -> Result<Bank, Violation> {
     let shape = Shape { regions: 3, nodes: 12, groups: 12, wan_delay: ms(30), ..Shape::default() };
-    Bank::open(Shape { stock_masters, lanes: 2, ..shape }, None)
+    Bank::open(Shape { lanes: 2, ..shape }, None)
 }
 
 fn reboot(bank: &mut Bank, node: NodeId, loss: Loss, down: Span) -> Ending {
@@ -58,13 +58,13 @@ fn restore_b(bank: &mut Bank, step: Option<Span>) -> Ending {
 
 #[test]
 fn a_node_that_loses_power_a_minute_after_another_died_serves_within_three_seconds() -> Ending {
-    for (stock_masters, down) in [(false, 2_000), (false, 60_000), (true, 2_000), (true, 60_000)] {
-        let mut bank = three(stock_masters)?;
+    for down in [2_000, 60_000] {
+        let mut bank = three()?;
         bank.kill([C]);
         bank.world.run_for(ms(60_000))?;
         for node in [B, A, B] {
             reboot(&mut bank, node, Loss::Unsynced, ms(down))?;
-            assert!(time_within(&mut bank, 3_000, node).is_some(), "{stock_masters} {down} {node}");
+            assert!(time_within(&mut bank, 3_000, node).is_some(), "{down} {node}");
             bank.world.run_for(ms(1_000))?;
         }
         bank.world.judge_timing()?;
@@ -74,28 +74,28 @@ fn a_node_that_loses_power_a_minute_after_another_died_serves_within_three_secon
 
 #[test]
 fn a_node_that_is_shut_down_soon_after_another_died_serves_within_three_seconds() -> Ending {
-    for (stock_masters, phase) in [(false, 0), (true, 0), (true, 70), (true, 140), (true, 210)] {
-        let mut bank = three(stock_masters)?;
+    for phase in [0, 70, 140, 210] {
+        let mut bank = three()?;
         bank.kill([C]);
         bank.world.run_for(ms(3_000 + phase))?;
         bank.world.inject(Fault::Stop { node: B, notice: ms(600), length: ms(60_000) });
         bank.world.run_for(ms(599))?;
         reboot(&mut bank, B, Loss::Unsynced, ms(2_000))?;
-        assert!(time_within(&mut bank, 3_000, B).is_some(), "{stock_masters} {phase}");
+        assert!(time_within(&mut bank, 3_000, B).is_some(), "{phase}");
     }
     Ok(())
 }
 
 #[test]
 fn after_a_power_cut_eleven_of_twelve_serve_within_ten_seconds() -> Ending {
-    for (stock_masters, dead_for) in [(false, 0), (false, 60_000), (true, 60_000)] {
-        let mut bank = twelve(stock_masters)?;
+    for dead_for in [0, 60_000] {
+        let mut bank = twelve()?;
         bank.kill([11]);
         bank.world.run_for(ms(dead_for))?;
         bank.restart(0..11)?;
         let back = bank.world.now();
         for node in 0..11 {
-            assert!(time_within(&mut bank, 10_000, node).is_some(), "{stock_masters} {node}");
+            assert!(time_within(&mut bank, 10_000, node).is_some(), "{node}");
         }
         assert!(bank.world.now() - back < ms(10_000));
         bank.world.judge_timing()?;
@@ -104,37 +104,34 @@ fn after_a_power_cut_eleven_of_twelve_serve_within_ten_seconds() -> Ending {
 }
 
 #[test]
-fn an_old_disk_beside_a_dead_node_serves_only_if_the_line_has_kept_its_id() -> Ending {
-    for (open, is_power_cut) in [(three as fn(_) -> _, false), (three, true), (twelve, true)] {
-        for (stock_masters, step) in [(false, None), (false, Some(-6_000)), (true, Some(-6_000))] {
-            let mut bank: Bank = open(stock_masters)?;
+fn an_old_disk_beside_a_dead_node_serves_above_all_that_was_told() -> Ending {
+    for (open, is_power_cut) in [(three as fn() -> _, false), (three, true), (twelve, true)] {
+        for step in [None, Some(-6_000)] {
+            let mut bank: Bank = open()?;
             bank.world.inject(Fault::BackUp { node: B });
             let said = tell_apart(&mut bank).expect("two machines serve");
             let rest = bank.world.node_ids().filter(|it| is_power_cut && ![B, C].contains(it));
             bank.restart(rest)?;
             restore_b(&mut bank, step.map(ms))?;
             let told = time_within(&mut bank, 10_000, B);
-            assert_eq!(told.map(|it| it > said), step.is_none().then_some(true), "{step:?}");
+            assert!(told > Some(said), "{step:?}");
         }
     }
     Ok(())
 }
 
-/// Only A's disk shows that C is excluded, but A has heard that B's did.
 #[test]
-fn under_real_servers_an_empty_disk_beside_a_dead_node_stops_no_clock() {
-    let mut bank = three(true).unwrap();
+fn an_empty_disk_beside_a_dead_node_stops_no_clock() {
+    let mut bank = three().unwrap();
     bank.kill([C]);
     bank.world.run_for(ms(60_000)).unwrap();
     reboot(&mut bank, B, Loss::Everything, ms(1)).unwrap();
-    assert!(time_within(&mut bank, 70_000, A).is_some(), "the clocks wait");
+    assert!(time_within(&mut bank, 3_000, A).is_some(), "the clocks wait");
 }
 
-/// To itself it is a newcomer again, and only A is left to let it in.
 #[test]
 fn a_successor_that_loses_its_disk_beside_a_dead_node_stops_no_clock() -> Ending {
-    for stock_masters in [false, true] {
-        let (mut bank, successor) = (three(stock_masters)?, 3);
+        let (mut bank, successor) = (three()?, 3);
         bank.world.inject(Fault::AddNode { region: 0 });
         bank.world.inject(Fault::Retire { node: B });
         bank.world.run_for(ms(30_000))?;
@@ -145,14 +142,13 @@ fn a_successor_that_loses_its_disk_beside_a_dead_node_stops_no_clock() -> Ending
         bank.world.run_for(ms(60_000))?;
         reboot(&mut bank, successor, Loss::Everything, ms(1))?;
         bank.world.run_for(ms(20_000))?;
-        assert!(time_within(&mut bank, 70_000, A).is_some(), "the clocks wait: {stock_masters}");
-    }
+        assert!(time_within(&mut bank, 3_000, A).is_some(), "the clocks wait");
     Ok(())
 }
 
 #[test]
-fn under_real_servers_a_large_cluster_excludes_a_dead_node() {
-    let shape = Shape { nodes: 66, groups: 1, stock_masters: true, ..Shape::default() };
+fn a_large_cluster_serves_after_a_power_cut_beside_a_dead_node() {
+    let shape = Shape { nodes: 66, groups: 1, ..Shape::default() };
     let mut bank = Bank::open(Shape { real_store: false, ..shape }, None).unwrap();
     bank.kill([65]);
     bank.world.run_for(ms(30_000)).unwrap();
@@ -161,7 +157,7 @@ fn under_real_servers_a_large_cluster_excludes_a_dead_node() {
 }
 
 #[test]
-fn no_group_drops_a_dead_node_before_the_clocks_can_do_without_it() -> Ending {
+fn a_reboot_just_as_a_dead_node_is_dropped_stops_no_clock() -> Ending {
     for (heal_after, loss) in [
         (3, Loss::Unsynced),
         (3, Loss::Everything),
@@ -173,7 +169,7 @@ fn no_group_drops_a_dead_node_before_the_clocks_can_do_without_it() -> Ending {
             ..Default::default()
         };
         let mut bank =
-            Bank::open(Shape { stock_masters: true, lanes: 2, limits, ..Shape::default() }, None)?;
+            Bank::open(Shape { lanes: 2, limits, ..Shape::default() }, None)?;
         bank.world.inject(Fault::BackUp { node: B });
         bank.kill([C]);
         while bank.world.replicas_on(A).iter().all(|it| it.voters.contains(&C)) {
@@ -186,72 +182,67 @@ fn no_group_drops_a_dead_node_before_the_clocks_can_do_without_it() -> Ending {
     Ok(())
 }
 
-/// A has forgotten what B's disk showed.
 #[test]
-#[should_panic(expected = "the clocks wait")]
-fn known_bug_under_real_servers_a_restart_beside_an_empty_disk_and_a_dead_node_stops_the_clocks() {
-    let mut bank = three(true).unwrap();
+fn a_restart_beside_an_empty_disk_and_a_dead_node_stops_no_clock() {
+    let mut bank = three().unwrap();
     bank.kill([C]);
     bank.world.run_for(ms(60_000)).unwrap();
     bank.kill([B]);
     bank.restart_processes([A]).unwrap();
     bank.start_empty([B]);
-    assert!(time_within(&mut bank, 70_000, A).is_some(), "the clocks wait");
+    assert!(time_within(&mut bank, 3_000, A).is_some(), "the clocks wait");
 }
 
 #[test]
-fn under_real_servers_a_crash_just_after_a_drop_stops_no_clock() {
-    let mut bank = three(true).unwrap();
+fn a_crash_just_after_a_drop_stops_no_clock() {
+    let mut bank = three().unwrap();
     bank.kill([C]);
     bank.world.run_for(ms(21_500)).unwrap();
     assert!(bank.world.replicas_on(A).iter().all(|it| !it.voters.contains(&C)), "C still votes");
     reboot(&mut bank, B, Loss::Unsynced, ms(1)).unwrap();
-    assert!(time_within(&mut bank, 70_000, A).is_some(), "the clocks wait");
+    assert!(time_within(&mut bank, 3_000, A).is_some(), "the clocks wait");
 }
 
 #[test]
-#[should_panic(expected = "the clocks wait")]
-fn known_bug_under_real_servers_an_excluded_node_cannot_take_the_place_of_a_dead_one() {
-    let mut bank = three(true).unwrap();
+fn a_node_that_was_long_away_takes_the_place_of_a_dead_one() {
+    let mut bank = three().unwrap();
     bank.end_processes([C]);
     bank.world.run_for(ms(30_000)).unwrap();
     bank.end_processes([A]);
     bank.world.inject(Fault::Start { node: C, loss: Loss::Unsynced });
     bank.world.run_for(ms(5_000)).unwrap();
-    assert!(time_within(&mut bank, 70_000, B).is_some(), "the clocks wait");
+    assert!(time_within(&mut bank, 3_000, B).is_some(), "the clocks wait");
 }
 
-/// A is frozen for as long as the sources step back, so it sees no step and stays joined under the new id.
+/// A is frozen for as long as the sources step back.
 #[test]
-fn a_node_that_was_frozen_through_a_step_does_not_pass_on_the_new_id() -> Ending {
-    let (mut bank, length) = (three(false)?, ms(8_100));
+fn an_old_disk_serves_in_order_beside_a_node_that_was_frozen_through_a_step() -> Ending {
+    let (mut bank, length) = (three()?, ms(8_100));
     bank.world.inject(Fault::BackUp { node: B });
     bank.world.inject(Fault::Freeze { node: A, length });
-    assert!(tell_apart(&mut bank).is_some());
+    let said = tell_apart(&mut bank);
     restore_b(&mut bank, Some(length * -1))?;
-    assert_eq!(time_within(&mut bank, 10_000, B), None);
+    bank.assert_goes_on(B, said);
     Ok(())
 }
 
-/// B's backup shows C as excluded, but A's disk no longer does.
 #[test]
-fn an_old_disk_from_an_earlier_exclusion_lets_no_line_begin() -> Ending {
-    let mut bank = three(true)?;
+fn a_disk_from_an_earlier_absence_of_the_dead_node_forgets_no_time() -> Ending {
+    let mut bank = three()?;
     bank.end_processes([C]);
     bank.world.run_for(ms(30_000))?;
     bank.world.inject(Fault::BackUp { node: B });
     bank.world.inject(Fault::Start { node: C, loss: Loss::Unsynced });
     bank.world.run_for(ms(3_000))?;
-    assert!(tell_apart(&mut bank).is_some(), "the exclusion has ended");
+    let said = tell_apart(&mut bank);
     restore_b(&mut bank, Some(ms(-6_000)))?;
-    assert_eq!(time_within(&mut bank, 30_000, B), None);
+    bank.assert_goes_on(B, said);
     Ok(())
 }
 
-/// A still shows C as excluded, so B must not rely on C's disk.
 #[test]
-fn an_excluded_node_that_returns_to_one_peer_only_lets_no_time_go_back() -> Ending {
-    let mut bank = three(true)?;
+fn a_node_that_returns_to_one_peer_only_lets_no_time_go_back() -> Ending {
+    let mut bank = three()?;
     bank.end_processes([C]);
     bank.world.run_for(ms(30_000))?;
     bank.world.inject(Fault::BackUp { node: B });
@@ -265,8 +256,8 @@ fn an_excluded_node_that_returns_to_one_peer_only_lets_no_time_go_back() -> Endi
 }
 
 #[test]
-fn an_old_disk_from_during_an_exclusion_serves_above_all_that_was_told() -> Ending {
-    let mut bank = three(true)?;
+fn an_old_disk_from_after_the_death_serves_above_all_that_was_told() -> Ending {
+    let mut bank = three()?;
     bank.kill([C]);
     bank.world.run_for(ms(30_000))?;
     bank.world.inject(Fault::BackUp { node: B });
@@ -279,9 +270,9 @@ fn an_old_disk_from_during_an_exclusion_serves_above_all_that_was_told() -> Endi
 }
 
 #[test]
-fn an_exclusion_and_its_end_refuse_no_request() -> Ending {
+fn a_long_absence_and_its_end_refuse_no_request() -> Ending {
     for open in [three, twelve] {
-        let mut bank = open(true)?;
+        let mut bank = open()?;
         bank.world.run_for(ms(10_000))?;
         bank.world.inject(Fault::Crash { node: C, loss: Loss::Unsynced, length: ms(30_000) });
         let end = bank.world.now() + ms(35_000);
@@ -296,26 +287,22 @@ fn an_exclusion_and_its_end_refuse_no_request() -> Ending {
     Ok(())
 }
 
-/// B may rely on C's disk again only with A's agreement, or once A is written off.
 #[test]
-fn an_excluded_node_takes_the_place_of_a_dead_one_once_that_is_written_off() -> Ending {
-    let mut bank = three(true)?;
+fn a_rebooted_node_that_was_long_away_takes_the_place_of_a_dead_one() -> Ending {
+    let mut bank = three()?;
     bank.end_processes([C]);
     bank.world.run_for(ms(30_000))?;
     bank.kill([A]);
     bank.world.inject(Fault::Start { node: C, loss: Loss::Unsynced });
     bank.world.run_for(ms(5_000))?;
-    assert_eq!(time_within(&mut bank, 5_000, B), None);
-    assert!(bank.world.lanes_of(B).all(|it| it.clock_waits_for == Some(vec![A])));
-    bank.world.inject(Fault::ClockCommand { node: B, lost: vec![A] });
     assert!(time_within(&mut bank, 3_000, B).is_some());
     Ok(())
 }
 
-/// A ends C's exclusion, which a fourth node never hears, and is switched off. Returns whether an old disk
+/// A sees C return, which a fourth node never hears, and is switched off. Returns whether an old disk
 /// and a step back then leave the time in order.
-fn outlasts_the_machine_that_ended_an_exclusion(is_drained: bool) -> bool {
-    let shape = Shape { nodes: 4, groups: 1, stock_masters: true, ..Shape::default() };
+fn outlasts_the_machine_that_saw_a_return(is_drained: bool) -> bool {
+    let shape = Shape { nodes: 4, groups: 1, ..Shape::default() };
     let mut bank = Bank::open(shape, None).unwrap();
     bank.end_processes([C]);
     bank.world.run_for(ms(26_000)).unwrap();
@@ -330,16 +317,16 @@ fn outlasts_the_machine_that_ended_an_exclusion(is_drained: bool) -> bool {
     bank.kill([A]);
     let said = tell_apart(&mut bank).expect("two machines serve");
     restore_b(&mut bank, Some(ms(-6_000))).unwrap();
-    time_within(&mut bank, 10_000, B).is_none_or(|it| it > said)
+    time_within(&mut bank, 10_000, B) > Some(said)
 }
 
 #[test]
-fn an_old_disk_forgets_no_time_once_the_machine_that_ended_an_exclusion_is_drained() {
-    assert!(outlasts_the_machine_that_ended_an_exclusion(false));
-    assert!(outlasts_the_machine_that_ended_an_exclusion(true), "time goes back");
+fn an_old_disk_forgets_no_time_once_the_machine_that_saw_a_return_is_drained() {
+    assert!(outlasts_the_machine_that_saw_a_return(false));
+    assert!(outlasts_the_machine_that_saw_a_return(true), "time goes back");
 }
 
-/// The seeds' outages are too short for an exclusion, so this draws long ones. Only B's disk is ever put back.
+/// The seeds' outages are short, so this draws long ones. Only B's disk is ever put back.
 #[test]
 fn no_mixture_of_long_outages_old_disks_and_steps_lets_time_go_back() {
     let stories = std::env::var("STORIES").map_or(12, |it| it.parse().unwrap());
@@ -349,8 +336,8 @@ fn no_mixture_of_long_outages_old_disks_and_steps_lets_time_go_back() {
 }
 
 fn mixture(rng: &mut SmallRng) -> Ending {
-    let (nodes, stock_masters) = (3 + u16::from(rng.random_bool(0.2)), rng.random_bool(0.8));
-    let shape = Shape { nodes, stock_masters, lanes: 2, groups: 2, ..Shape::default() };
+    let nodes = 3 + u16::from(rng.random_bool(0.2));
+    let shape = Shape { nodes, lanes: 2, groups: 2, ..Shape::default() };
     let (mut bank, mut backups, mut offset) = (Bank::open(shape, None)?, 0, Span::ZERO);
     let start = |node| Fault::Start { node, loss: Loss::Unsynced };
     for _ in 0..4 {
@@ -409,11 +396,10 @@ fn no_mixture_of_outages_and_replacements_in_a_larger_cluster_lets_time_go_back(
 }
 
 fn larger_mixture(rng: &mut SmallRng) -> Ending {
-    let (nodes, stock_masters) = (rng.random_range(4..=6), rng.random_bool(0.7));
+    let nodes = rng.random_range(4..=6);
     let (on_one_machine, lanes) = (rng.random_range(1..=2), 2);
     let shape = Shape {
         nodes,
-        stock_masters,
         on_one_machine,
         lanes,
         groups: 2,
@@ -456,136 +442,38 @@ fn larger_mixture(rng: &mut SmallRng) -> Ending {
     bank.world.judge_timing()
 }
 
-fn set_offset(bank: &mut Bank, nodes: impl IntoIterator<Item = NodeId>, offset: Span) {
-    nodes.into_iter().for_each(|node| bank.world.inject(Fault::TimeOffset { node, offset }));
-}
-
-/// Node 0 was down while an offset was in use, so it still knows the first id as served. The offset is
-/// taken back while 4 and 5 are cut off.
-#[test]
-fn an_id_that_returns_with_an_offset_does_not_shorten_the_wait_for_two_cut_off_nodes() -> Ending {
-    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
-    bank.world.run_for(ms(2_000))?;
-    bank.world.inject(Fault::Kill { node: 0, loss: Loss::Unsynced, length: ms(10_000) });
-    set_offset(&mut bank, 1..6, ms(1_000));
-    bank.world.run_for(ms(9_900))?;
-    assert!(time_within(&mut bank, 1, 4).is_some());
-    bank.part(&[0, 1, 2, 3], &[4, 5], ms(60_000));
-    set_offset(&mut bank, 1..4, Span::ZERO);
-    for _ in 0..40 {
-        bank.world.run_for(ms(500))?;
-        let (said, told) = (time_within(&mut bank, 1, 4), time_within(&mut bank, 1, 1));
-        assert!(told.is_none() || told > said, "{} below", said.unwrap() - told.unwrap());
-    }
-    Ok(())
-}
-
-/// A was down while B and C used an offset. Then C dies, and B returns without the offset.
-/// Returns how far the time goes back.
-fn lose_the_offset(loss: Loss) -> Result<Option<Span>, Violation> {
-    let mut bank = three(false)?;
-    bank.world.run_for(ms(2_000))?;
-    bank.world.inject(Fault::BackUp { node: B });
-    bank.world.inject(Fault::Kill { node: A, loss: Loss::Unsynced, length: ms(10_000) });
-    set_offset(&mut bank, [B, C], ms(3_600_000));
-    let said = time_within(&mut bank, 9_000, B).expect("two machines serve");
-    bank.kill([C]);
-    bank.world.inject(Fault::Crash { node: B, loss, length: ms(10) });
-    set_offset(&mut bank, [B], Span::ZERO);
-    bank.world.run_for(ms(11))?;
-    let told = time_within(&mut bank, 30_000, B);
-    Ok(told.map(|it| said - it))
-}
-
-/// Only A's region loses its id, so B excludes C only because A does.
-#[test]
-fn an_offset_that_one_region_once_had_does_not_stop_a_reboot_beside_a_dead_node() -> Ending {
-    let mut bank = Bank::open(Shape { regions: 3, wan_delay: ms(2), ..Shape::default() }, None)?;
-    for offset in [ms(3_600_000), Span::ZERO] {
-        set_offset(&mut bank, [A], offset);
-        bank.world.run_for(ms(10_000))?;
-    }
-    bank.kill([C]);
-    bank.world.run_for(ms(30_000))?;
-    for node in [A, B] {
-        reboot(&mut bank, node, Loss::Unsynced, ms(1))?;
-        assert!(time_within(&mut bank, 10_000, node).is_some(), "node {node}");
-        bank.world.run_for(ms(10_000))?;
-    }
-    Ok(())
-}
-
 fn reboot_of(master: usize) -> Fault {
     Fault::RestartMaster { region: 0, master, reboots: true }
 }
 
-/// As above, but all lose power, and each master has a fault. Returns what is told without the offset.
-fn lose_the_offset_in_a_power_cut(
-    fault: fn(usize) -> Fault,
-) -> Result<Option<Timestamp>, Violation> {
-    let mut bank = three(false)?;
-    bank.world.run_for(ms(2_000))?;
-    bank.world.inject(Fault::BackUp { node: B });
-    bank.kill([A]);
-    set_offset(&mut bank, [B, C], ms(3_600_000));
-    assert!(time_within(&mut bank, 9_000, B).is_some());
-    bank.kill([B, C]);
-    (0..5).for_each(|master| bank.world.inject(fault(master)));
-    set_offset(&mut bank, [B], Span::ZERO);
-    bank.world.inject(Fault::Start { node: A, loss: Loss::Unsynced });
-    bank.world.inject(Fault::Start { node: B, loss: Loss::SinceBackup });
-    bank.world.run_for(ms(10))?;
-    Ok(time_within(&mut bank, 30_000, B))
-}
-
+/// A was down while B and C served an hour above their sources. Then C dies, and B returns on any disk.
 #[test]
-fn masters_remember_an_offset_through_a_power_cut() {
-    assert_eq!(lose_the_offset_in_a_power_cut(reboot_of), Ok(None));
-}
-
-#[test]
-#[should_panic(expected = "time goes back by the offset")]
-fn known_bug_an_offset_that_no_master_in_reach_remembers_is_lost_with_a_disk() {
-    let told = lose_the_offset_in_a_power_cut(|master| Fault::WipeMaster { region: 0, master });
-    assert_eq!(told.unwrap(), None, "time goes back by the offset");
-}
-
-#[test]
-fn an_offset_that_is_taken_back_beside_a_dead_node_gives_no_time() -> Ending {
-    assert_eq!(lose_the_offset(Loss::Unsynced)?, None);
+fn an_offset_outlasts_any_disk_of_a_node_and_a_power_cut_of_the_masters() -> Ending {
+    for loss in [Loss::Unsynced, Loss::SinceBackup, Loss::Everything] {
+        for is_power_cut in [false, true] {
+            let mut bank = three()?;
+            bank.world.inject(Fault::BackUp { node: B });
+            bank.kill([A]);
+            bank.step(ms(-3_600_000));
+            let said = bank.last_time_told(B, ms(9_000))?;
+            bank.kill([B, C]);
+            (0..5).filter(|_| is_power_cut).for_each(|it| bank.world.inject(reboot_of(it)));
+            bank.world.inject(Fault::Start { node: A, loss: Loss::Unsynced });
+            bank.world.inject(Fault::Start { node: B, loss });
+            bank.world.run_for(ms(10))?;
+            let told = time_within(&mut bank, 30_000, B);
+            assert!(said.is_some() && told > said, "{loss:?}, {is_power_cut}: {told:?}, {said:?}");
+        }
+    }
     Ok(())
 }
 
 #[test]
-fn an_offset_that_is_lost_with_an_old_disk_lets_no_time_go_back() {
-    let back = lose_the_offset(Loss::SinceBackup).unwrap();
-    assert!(back < Some(Span::ZERO), "time goes back by the offset: {back:?}");
-}
-
-#[test]
-fn an_offset_that_is_lost_with_an_empty_disk_lets_no_time_go_back() {
-    let back = lose_the_offset(Loss::Everything).unwrap();
-    assert!(back < Some(Span::ZERO), "time goes back by the offset: {back:?}");
-}
-
-/// To the nodes it is as if two references had jumped back alike.
-#[test]
-fn a_step_that_keeps_the_lines_id_lets_no_old_disk_forget_a_time() {
-    let mut bank = three(false).unwrap();
+fn rebooted_masters_let_no_old_disk_forget_a_time_after_a_step() {
+    let mut bank = three().unwrap();
     bank.world.inject(Fault::BackUp { node: B });
     let said = tell_apart(&mut bank).expect("two machines serve");
-    bank.step_all_back(ms(6_000));
-    restore_b(&mut bank, None).unwrap();
-    assert!(time_within(&mut bank, 10_000, B).is_none_or(|it| it > said), "time goes back");
-}
-
-/// Masters keep a ceiling over all nodes' saved times on their disks.
-#[test]
-fn rebooted_masters_let_no_old_disk_forget_a_time_after_a_step_that_keeps_the_id() {
-    let mut bank = three(false).unwrap();
-    bank.world.inject(Fault::BackUp { node: B });
-    let said = tell_apart(&mut bank).expect("two machines serve");
-    bank.step_all_back(ms(6_000));
+    bank.step(ms(-6_000));
     (0..5).for_each(|master| bank.world.inject(reboot_of(master)));
     restore_b(&mut bank, None).unwrap();
     let told = time_within(&mut bank, 20_000, B).expect("the wait ends");
@@ -595,7 +483,7 @@ fn rebooted_masters_let_no_old_disk_forget_a_time_after_a_step_that_keeps_the_id
 /// C is long dead, and B's host reboots at once, with these masters. It tries each second of a ceiling's step.
 fn always_serves_soon_after_a_reboot_with(masters: &[usize]) -> bool {
     (0..4).all(|second| {
-        let mut bank = three(false).unwrap();
+        let mut bank = three().unwrap();
         bank.kill([C]);
         bank.world.run_for(ms(30_000 + 1_000 * second)).unwrap();
         masters.iter().for_each(|&master| bank.world.inject(reboot_of(master)));
@@ -605,8 +493,7 @@ fn always_serves_soon_after_a_reboot_with(masters: &[usize]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the clocks wait for the master's ceiling")]
-fn known_bug_a_host_with_a_master_reboots_slowly_beside_a_dead_node() {
+fn a_host_with_a_master_reboots_quickly_beside_a_dead_node() {
     assert!(always_serves_soon_after_a_reboot_with(&[]));
     assert!(
         always_serves_soon_after_a_reboot_with(&[1]),
@@ -616,9 +503,9 @@ fn known_bug_a_host_with_a_master_reboots_slowly_beside_a_dead_node() {
 
 /// Node 0 is frozen through a step that hides in the round trip to region 2, whose nodes hear no more from their masters.
 #[test]
-fn an_id_that_hides_a_step_in_slow_answers_is_not_served() -> Ending {
+fn a_step_that_hides_in_slow_answers_keeps_the_order() -> Ending {
     for after in [150, 300, 600] {
-        let (mut bank, far) = (twelve(false)?, [2, 5, 8, 11]);
+        let (mut bank, far) = (twelve()?, [2, 5, 8, 11]);
         bank.world.run_for(ms(8_000))?;
         for node in far {
             bank.world.inject(Fault::SlowTime { node, lag: ms(5_000), length: ms(30_000) });
@@ -640,10 +527,10 @@ fn an_id_that_hides_a_step_in_slow_answers_is_not_served() -> Ending {
     Ok(())
 }
 
-/// B's backup shows an earlier exclusion of C. Later A alone excludes C, as it is shut down just after B has restarted.
+/// B's backup is from an earlier absence of C. Later A is shut down just after B has restarted.
 #[test]
-fn an_old_disks_exclusion_is_not_prolonged_by_the_proofs_that_it_hears() -> Ending {
-    let mut bank = three(true)?;
+fn an_old_disk_forgets_no_time_after_two_absences_and_a_shutdown() -> Ending {
+    let mut bank = three()?;
     let start = |node| Fault::Start { node, loss: Loss::Unsynced };
     bank.end_processes([C]);
     bank.world.run_for(ms(30_000))?;
@@ -663,7 +550,6 @@ fn an_old_disks_exclusion_is_not_prolonged_by_the_proofs_that_it_hears() -> Endi
     bank.kill([C]);
     restore_b(&mut bank, Some(ms(-9_000)))?;
     bank.world.inject(start(A));
-    let told = time_within(&mut bank, 20_000, B);
-    assert!(told.is_none_or(|it| it > said), "time goes back by {}", said - told.unwrap());
+    bank.assert_goes_on(B, Some(said));
     Ok(())
 }

@@ -74,8 +74,8 @@ fn two_frozen_machines_do_not_deny_a_wallet_that_was_opened_meanwhile() {
 /// group. It is then frozen for as long as the step, which puts it back on the old line.
 #[test]
 fn a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read() {
-    let tell = |without, stock_masters, settled| {
-        let shape = Shape { nodes: 5, groups: 1, stock_masters, ..Shape::default() };
+    let tell = |without, settled| {
+        let shape = Shape { nodes: 5, groups: 1, ..Shape::default() };
         let mut bank = Bank::open(shape, without)?;
         bank.part(&[3], &[0], ms(settled));
         bank.part(&[3], &[1, 2, 4], ms(60_000));
@@ -94,11 +94,7 @@ fn a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read() {
         end(bank, 3, &read(1), paid)
     };
     // The two clocks must overlap, and the lease must last, so one telling could miss.
-    let tell_all = |without| {
-        [false, true].into_iter().try_for_each(|is_stock| {
-            (10_000..13_000).step_by(230).try_for_each(|it| tell(without, is_stock, it))
-        })
-    };
+    let tell_all = |without| (10_000..13_000).step_by(230).try_for_each(|it| tell(without, it));
     assert_eq!(tell_all(None), Ok(()));
     // Node 3 gives no stamp, so the read does not even need its round.
     assert_eq!(tell_all(Some(ReadRound)), Ok(()));
@@ -201,7 +197,6 @@ fn rise_at_a_frozen_front(
     front: NodeId,
     (length, deaf): (Span, Span),
 ) -> Result<Span, Violation> {
-    // Until its doubt has ended, a node asks all others for the time, and their answers may warn it.
     rise_at_a_front_frozen_after(ms(2_000), without, front, (length, deaf))
 }
 
@@ -346,15 +341,15 @@ fn two_frozen_machines_that_are_a_majority_keep_the_order() {
 /// Their region has no third machine, and they had heard the other regions until the freeze.
 #[test]
 fn two_frozen_machines_that_are_a_whole_region_keep_the_order() {
-    for (stock_masters, length) in [(false, 90), (true, 90), (false, 3_000), (true, 3_000)] {
-        assert!(rise_in_a_region_of_two(None, stock_masters, ms(length)) > Span::ZERO);
+    for length in [90, 3_000] {
+        assert!(rise_in_a_region_of_two(None, ms(length)) > Span::ZERO);
     }
-    assert!(rise_in_a_region_of_two(Some(ThirdClock), false, ms(90)) < Span::ZERO);
+    assert!(rise_in_a_region_of_two(Some(ThirdClock), ms(90)) < Span::ZERO);
 }
 
-fn rise_in_a_region_of_two(without: Option<Safeguard>, stock_masters: bool, length: Span) -> Span {
+fn rise_in_a_region_of_two(without: Option<Safeguard>, length: Span) -> Span {
     let shape = Shape { nodes: 6, regions: 3, groups: 6, wan_delay: ms(2), ..Shape::default() };
-    let mut bank = Bank::open(Shape { stock_masters, ..shape }, without).unwrap();
+    let mut bank = Bank::open(shape, without).unwrap();
     let pair = [0, 3];
     let led_elsewhere = |&group: &GroupId| {
         let wanted = &bank.world.topology().placement[group as usize].wanted;
@@ -371,23 +366,17 @@ fn rise_in_a_region_of_two(without: Option<Safeguard>, stock_masters: bool, leng
 
 /// The other regions are 60 ms away and back, and so is the commit.
 #[test]
-fn a_region_of_two_takes_its_third_clock_from_its_masters_unless_they_are_stock_servers() {
-    let slowest = |stock_masters| {
-        let shape =
-            Shape { nodes: 6, regions: 3, groups: 6, wan_delay: ms(30), ..Shape::default() };
-        let mut bank = Bank::open(Shape { stock_masters, ..shape }, None).unwrap();
-        // The doubt that a start leaves on long links costs a round trip too.
-        bank.world.run_for(ms(8_000)).unwrap();
-        let front = bank.world.leader_of(0).unwrap();
-        let pay = |_| {
-            let began = bank.world.now();
-            bank.insist(front, &bank.payment_in(0)).unwrap();
-            bank.world.now() - began
-        };
-        (0..20).map(pay).max().unwrap()
-    };
-    let [own, stock] = [false, true].map(slowest);
-    assert!(own < ms(90) && stock > ms(110), "{own} and {stock}");
+fn a_region_of_two_takes_its_third_clock_from_its_masters() {
+    let shape = Shape { nodes: 6, regions: 3, groups: 6, wan_delay: ms(30), ..Shape::default() };
+    let mut bank = Bank::open(shape, None).unwrap();
+    // The cover is wider for some seconds after a start on long links.
+    bank.world.run_for(ms(8_000)).unwrap();
+    let front = bank.world.leader_of(0).unwrap();
+    for _ in 0..20 {
+        let began = bank.world.now();
+        bank.insist(front, &bank.payment_in(0)).unwrap();
+        assert!(bank.world.now() - began < ms(90));
+    }
 }
 
 /// Three machines need no third clock, and their transfers are hasty. Whichever two are frozen, and

@@ -7,34 +7,20 @@ mod dead_node;
 mod far_ahead;
 mod frozen;
 mod isolated_minority;
-mod joining;
-mod known_bugs;
 mod leaps;
 mod missed_step;
 mod old_disks;
 mod partial_steps;
-mod rate_limits;
 mod retiring;
 mod second_clock;
 mod slow_links;
 mod small_steps;
+mod starting;
+mod step_back;
 mod step_downtime;
 mod time_sources;
 mod two_node_region;
 mod wrong_times;
-
-/// Their stories are played twice, since the minimum timestamp must also hold by itself.
-#[path = "."]
-mod with_joining {
-    const WITHOUT: Option<meridian_engine::Safeguard> = None;
-    mod step_back;
-}
-#[path = "."]
-#[expect(clippy::duplicate_mod)]
-mod without_joining {
-    const WITHOUT: Option<meridian_engine::Safeguard> = Some(meridian_engine::Safeguard::Joining);
-    mod step_back;
-}
 
 use bank::{Bank, ms, read};
 use meridian_engine::Load;
@@ -164,32 +150,46 @@ fn slow_commits_put_no_stamp_further_ahead_than_the_limit() -> Result<(), Violat
 
 /// Nodes 3 and 4 hold no replica, have been idle, and are each other's first witness.
 #[test]
-fn after_all_clocks_step_back_nothing_is_answered_from_below_what_was_said() {
-    let is_in_order = |step: Span, restarts: bool, kind: usize, without| {
-        let mut bank = Bank::with_two_spare_nodes(without)?;
-        bank.world.run_for(ms(3_000))?;
-        let said = bank.insist(0, &Request::Now)?;
-        let stepped = bank.world.now();
-        bank.step_all_back(step);
-        if restarts {
-            bank.restart(0..5)?;
-        }
-        let request = [Request::Now, read(1), bank.payment(1, 2)][kind].clone();
-        let timestamp = bank.insist(3, &request)?;
-        let pause = bank.world.now() - stepped;
-        assert!(pause < step + ms(1_000) || (restarts && kind > 0), "it took {pause}");
-        Ok::<_, Violation>(timestamp > said)
-    };
+fn after_all_sources_step_back_nothing_is_answered_from_below_what_was_said() {
     for step in [ms(300), ms(2_000), ms(15_000)] {
         for (restarts, kind) in [false, true].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)])
         {
-            let case = format!("{step}, {restarts}, {kind}");
-            assert_eq!(is_in_order(step, restarts, kind, None), Ok(true), "{case}");
-            if step == ms(2_000) {
-                assert_eq!(is_in_order(step, restarts, kind, Some(Floor)), Ok(false), "{case}");
-            }
+            let ending = go_back(|bank| bank.step(step * -1), restarts, kind, None);
+            let (is_in_order, pause) = ending.unwrap();
+            let is_quick = pause < ms(1_000) || (restarts && kind > 0);
+            assert!(is_in_order && is_quick, "{step}, {restarts}, {kind}: {pause}");
         }
     }
+}
+
+/// That is beyond the assumptions. The nodes wait for the time that they have proved past.
+#[test]
+fn nodes_wait_for_masters_whose_time_has_gone_back() {
+    for (restarts, kind) in [false, true].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        for (by, without) in [(2_000, None), (15_000, None), (2_000, Some(Floor))] {
+            let ending = go_back(|bank| bank.step_all_back(ms(by)), restarts, kind, without);
+            assert_eq!(ending.unwrap().0, without.is_none(), "{by}, {restarts}, {kind}");
+        }
+    }
+}
+
+/// Whether node 3 then answers from above what node 0 had said, and how long that takes.
+fn go_back(
+    step: impl Fn(&mut Bank),
+    restarts: bool,
+    kind: usize,
+    without: Option<meridian_engine::Safeguard>,
+) -> Result<(bool, Span), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(without)?;
+    bank.world.run_for(ms(3_000))?;
+    let said = bank.insist(0, &Request::Now)?;
+    let stepped = bank.world.now();
+    step(&mut bank);
+    if restarts {
+        bank.restart(0..5)?;
+    }
+    let request = [Request::Now, read(1), bank.payment(1, 2)][kind].clone();
+    Ok((bank.insist(3, &request)? > said, bank.world.now() - stepped))
 }
 
 #[test]

@@ -1,7 +1,6 @@
-//! Two nodes that hold no replica were down, and start on a line that has stepped back. What they are
-//! asked reaches the groups only when time has caught up, so no group sees anything amiss.
+//! Two nodes that hold no replica were down, and start after a step back. What they are
+//! asked reaches the groups only when the sources have caught up.
 
-use meridian_engine::Safeguard;
 use meridian_model::*;
 use meridian_sim::{Fault, Loss, Shape, Violation};
 use meridian_time::Timestamp;
@@ -19,8 +18,8 @@ struct Story {
 
 impl Story {
     /// It ends 2.5 s before time has caught up, and the cut 3.5 s later.
-    fn begin(without: Option<Safeguard>) -> Result<Self, Violation> {
-        let mut bank = Bank::open(Shape { nodes: 8, groups: 2, ..Shape::default() }, without)?;
+    fn begin() -> Result<Self, Violation> {
+        let mut bank = Bank::open(Shape { nodes: 8, groups: 2, ..Shape::default() }, None)?;
         let placement = &bank.world.topology().placement;
         let (voters, blind): (Vec<_>, Vec<_>) =
             (0..8).partition(|node| placement.iter().any(|it| it.wanted.contains(node)));
@@ -62,8 +61,8 @@ impl Story {
 
 #[test]
 fn strong_reads_through_nodes_that_missed_a_step_have_every_confirmed_transfer() {
-    let transfers_seen = |without, at| {
-        let mut story = Story::begin(without)?;
+    let transfers_seen = |at| {
+        let mut story = Story::begin()?;
         let pick = Request::Balances { wallets: Default::default(), at };
         let at = timestamp_of(&story.final_reply(&pick)?).unwrap();
         let after = Position::end_of(Timestamp::ZERO);
@@ -83,16 +82,15 @@ fn strong_reads_through_nodes_that_missed_a_step_have_every_confirmed_transfer()
         scans.into_iter().map(seen).collect::<Result<Vec<_>, Violation>>()
     };
     // A read of the present that is not strong has only the clocks to go by.
-    for (at, unjoined) in [(ReadAt::Strong, 10), (ReadAt::Stale(ms(0)), 0)] {
-        assert_eq!(transfers_seen(None, at), Ok(vec![10; 3]));
-        assert_eq!(transfers_seen(Some(Safeguard::Joining), at), Ok(vec![unjoined; 3]));
+    for at in [ReadAt::Strong, ReadAt::Stale(ms(0))] {
+        assert_eq!(transfers_seen(at), Ok(vec![10; 3]));
     }
 }
 
 #[test]
 fn an_open_wallet_can_be_paid_through_nodes_that_missed_a_step() {
-    let is_stamped_too_early = |without| {
-        let mut story = Story::begin(without)?;
+    let is_stamped_too_early = || {
+        let mut story = Story::begin()?;
         let sharding = story.bank.world.topology().sharding;
         let [payer, _] = story.bank.wallets_in(sharding.group_of(NEW));
         let reply = story.final_reply(&story.bank.payment(payer, NEW))?;
@@ -102,15 +100,14 @@ fn an_open_wallet_can_be_paid_through_nodes_that_missed_a_step() {
         let too_early = Reply::Failed(Refusal::Unavailable.into());
         Ok::<_, Violation>(story.bank.world.calls().iter().any(|it| it.reply() == Some(&too_early)))
     };
-    assert_eq!(is_stamped_too_early(None), Ok(false));
-    assert_eq!(is_stamped_too_early(Some(Safeguard::Joining)), Ok(true));
+    assert_eq!(is_stamped_too_early(), Ok(false));
 }
 
 /// Its owner is the payee, in the group of the earlier payments. The payer's group has seen none.
 #[test]
 fn nodes_that_missed_a_step_decline_no_transfer_below_an_earlier_one() {
-    let is_in_order = |without| {
-        let mut story = Story::begin(without)?;
+    let is_in_order = || {
+        let mut story = Story::begin()?;
         let sharding = story.bank.world.topology().sharding;
         let [[shop, _], [payer, _]] = [sharding.group_of(1), 1 - sharding.group_of(1)]
             .map(|group| story.bank.wallets_in(group));
@@ -123,6 +120,5 @@ fn nodes_that_missed_a_step_decline_no_transfer_below_an_earlier_one() {
         assert_eq!(outcome.verdict, Verdict::Declined { wallet: payer });
         Ok::<_, Violation>(outcome.timestamp > story.paid)
     };
-    assert_eq!(is_in_order(None), Ok(true));
-    assert_eq!(is_in_order(Some(Safeguard::Joining)), Ok(false));
+    assert_eq!(is_in_order(), Ok(true));
 }

@@ -1,5 +1,5 @@
-//! A node that may have forgotten the time does not stand in for the machines that remember it.
-//! Each story ends with a step of all sources far back.
+//! The machines that told the last time are missing, and the rest may be on old disks. Order rests on the masters alone.
+//! Most stories end with a step of all sources far back.
 
 use meridian_engine::{Damage, Role};
 use meridian_model::*;
@@ -7,74 +7,44 @@ use meridian_sim::{Fault, Loss, Shape, Violation};
 use meridian_time::Timestamp;
 
 use crate::bank::{Bank, ms};
-use crate::isolated_minority::{before_the_successors, last_time_told, outlasts_its_sponsor};
+use crate::isolated_minority::{before_the_successors, outlasts_its_first_contact};
 
-/// No lane of `node` tells the time while `missing` are down, and it says that it waits for them.
-/// Once they are back, its time is above what was said.
-fn waits_for(
+/// `node` serves above what was said while `missing` are down, and so do those once they are back.
+#[track_caller]
+fn goes_on_without(
     mut bank: Bank,
     node: NodeId,
     missing: &[NodeId],
     said: Option<Timestamp>,
 ) -> Result<(), Violation> {
-    bank.world.run_for(ms(10))?;
-    let told = bank.try_for(ms(65_000), node, &Request::Now)?;
-    assert!(said.is_some() && told.is_none(), "time goes back: {told:?} after {said:?}");
-    for lane in bank.world.lanes_of(node) {
-        assert_eq!(lane.clock_waits_for.as_deref(), Some(missing));
+    bank.assert_goes_on(node, said);
+    for &node in missing {
+        bank.world.inject(Fault::Start { node, loss: Loss::Unsynced });
+        bank.assert_goes_on(node, said);
     }
-    missing.iter().for_each(|&node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
-    assert!(Some(bank.insist(node, &Request::Now)?) > said);
     Ok(())
 }
 
 /// Nodes 0 and 1 tell the time while node 2 is down, whose mark proves its own disk. The second lanes have no replica.
 #[test]
-fn a_node_on_an_old_or_empty_disk_begins_no_line_beside_a_missing_one() -> Result<(), Violation> {
+fn a_node_on_an_old_or_empty_disk_forgets_no_time_beside_a_missing_one() -> Result<(), Violation> {
     for loss in [Loss::SinceBackup, Loss::Everything] {
         let mut bank = Bank::open(Shape { groups: 1, lanes: 2, ..Shape::default() }, None)?;
         bank.world.inject(Fault::BackUp { node: 0 });
         bank.end_processes([2]);
-        let said = last_time_told(&mut bank, 0, ms(80_000))?;
+        let said = bank.last_time_told(0, ms(80_000))?;
         bank.kill([0, 1]);
         bank.step(ms(-70_000));
         bank.world.inject(Fault::Start { node: 0, loss });
         bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
-        waits_for(bank, 2, &[1], said)?;
+        goes_on_without(bank, 2, &[1], said)?;
     }
     Ok(())
 }
 
-/// The same, but an operator vouches for node 0. Its masters have heard from a later state of its disk.
+/// Node 0 takes a new file, and is then restored with the one before, which nodes 1 and 4 still have.
 #[test]
-fn a_release_does_not_let_a_clock_trust_a_disk_that_its_masters_know_to_be_old()
--> Result<(), Violation> {
-    for writes_off in [false, true] {
-        let mut bank = Bank::open(Shape { groups: 1, lanes: 2, ..Shape::default() }, None)?;
-        bank.world.inject(Fault::BackUp { node: 0 });
-        bank.end_processes([2]);
-        let said = last_time_told(&mut bank, 0, ms(80_000))?;
-        bank.kill([0, 1]);
-        bank.step(ms(-70_000));
-        bank.world.inject(Fault::Start { node: 0, loss: Loss::SinceBackup });
-        bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
-        bank.world.run_for(ms(3_000))?;
-        bank.world.inject(Fault::ClockCommand { node: 0, lost: vec![] });
-        if writes_off {
-            [0, 2]
-                .into_iter()
-                .for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: vec![1] }));
-            assert!(bank.try_for(ms(5_000), 2, &Request::Now)?.is_some());
-        } else {
-            waits_for(bank, 2, &[1], said)?;
-        }
-    }
-    Ok(())
-}
-
-/// Node 0 establishes the file by which nodes 2 and 3 are support, and is then restored with the one before.
-#[test]
-fn a_node_that_is_restored_with_its_old_file_completes_no_quorum_that_missed_the_new()
+fn a_node_that_is_restored_with_its_old_file_forgets_no_time()
 -> Result<(), Violation> {
     let (mut bank, length) = (Bank::with_two_spare_nodes(None)?, ms(600_000));
     bank.world.inject(Fault::BackUp { node: 0 });
@@ -83,42 +53,39 @@ fn a_node_that_is_restored_with_its_old_file_completes_no_quorum_that_missed_the
     bank.world.inject(Fault::Pin { group: 0, node: 3 });
     bank.world.run_for(ms(6_000))?;
     bank.kill([0]);
-    let said = last_time_told(&mut bank, 3, ms(80_000))?;
+    let said = bank.last_time_told(3, ms(80_000))?;
     bank.kill([2, 3]);
     bank.step(ms(-70_000));
     bank.world.inject(Fault::FileFromBackup { node: 0, number: 0, length });
     for (node, loss) in [(0, Loss::SinceBackup), (1, Loss::Unsynced), (4, Loss::Unsynced)] {
         bank.world.inject(Fault::Start { node, loss });
     }
-    bank.world.run_for(ms(10))?;
-    let told = bank.try_for(ms(65_000), 1, &Request::Now)?;
-    assert!(said.is_some() && told.is_none(), "time goes back: {told:?} after {said:?}");
+    bank.assert_goes_on(1, said);
     Ok(())
 }
 
-/// Nodes 0 and 1 remember the time, but are retired, so they do not count as missing.
+/// Nodes 0 and 1 told the time, and are retired.
 #[test]
-fn a_retired_founder_on_an_old_or_empty_disk_lets_no_successor_in() -> Result<(), Violation> {
+fn successors_forget_no_time_beside_a_retired_founder_on_an_old_or_empty_disk() -> Result<(), Violation> {
     for loss in [Loss::Everything, Loss::SinceBackup] {
         let mut bank = before_the_successors(1)?;
         bank.kill(3..6);
         bank.world.inject(Fault::Mend);
         bank.world.inject(Fault::BackUp { node: 2 });
-        let said = last_time_told(&mut bank, 0, ms(80_000))?;
+        let said = bank.last_time_told(0, ms(80_000))?;
         bank.kill(0..3);
         // A frame that was still on its way would tell the next start that time.
         bank.world.run_for(ms(10))?;
         bank.step(ms(-70_000));
         bank.world.inject(Fault::Start { node: 2, loss });
         (3..6).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
-        waits_for(bank, 3, &[0, 1], said)?;
+        goes_on_without(bank, 3, &[0, 1], said)?;
     }
     Ok(())
 }
 
-/// Node 3 is the first successor. On an empty disk it cannot know that it has met the others.
 #[test]
-fn a_successor_that_loses_its_disk_does_not_say_that_it_has_let_nobody_in() -> Result<(), Violation>
+fn a_first_successor_that_loses_its_disk_forgets_no_time() -> Result<(), Violation>
 {
     for loss in [Loss::Unsynced, Loss::Everything] {
         let mut bank = before_the_successors(1)?;
@@ -127,15 +94,14 @@ fn a_successor_that_loses_its_disk_does_not_say_that_it_has_let_nobody_in() -> R
         bank.world.inject(Fault::Start { node: 3, loss: Loss::Unsynced });
         bank.world.run_for(ms(5_000))?;
         let crash = Fault::Crash { node: 3, loss, length: ms(1) };
-        assert!(outlasts_its_sponsor(bank, 3, crash)?, "time goes back: {loss:?}");
+        assert!(outlasts_its_first_contact(bank, 3, crash)?, "time goes back: {loss:?}");
     }
     Ok(())
 }
 
-/// Nodes 0 and 1 are most of the group, and so their own support. Once they are drained, the other
-/// three are all the nodes that there are, but none of them can tell that its disk is no old one.
+/// Nodes 0 and 1 are most of the group. Once they are drained, the other three are all the nodes that there are.
 #[test]
-fn draining_two_missing_machines_begins_no_line_while_no_replica_has_recovered()
+fn draining_two_missing_machines_forgets_no_time_while_no_replica_has_recovered()
 -> Result<(), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
     bank.kill(2..5);
@@ -145,11 +111,11 @@ fn draining_two_missing_machines_begins_no_line_while_no_replica_has_recovered()
     bank.step(ms(-70_000));
     (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
     (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
-    waits_for(bank, 2, &[0, 1], Some(said))
+    goes_on_without(bank, 2, &[0, 1], Some(said))
 }
 
 /// Node 4 is dead, and node 3 has rebooted, lost its disk or had a replica damaged. That stops the groups that
-/// they share. Node 3's clock has joined since, so no step and no restart of processes stops the others.
+/// they share. No step and no restart of processes stops the others.
 #[test]
 fn a_group_that_has_stopped_does_not_stop_the_others_at_the_next_step_or_restart()
 -> Result<(), Violation> {
@@ -204,7 +170,7 @@ fn a_backup_of_an_idle_node_that_is_put_back_without_a_reboot_forgets_no_time()
 #[test]
 fn a_backup_of_an_idle_node_forgets_no_time_when_voters_are_dropped() -> Result<(), Violation> {
     let (said, told) = put_back_an_idle_node(Default::default())?;
-    assert!(said.is_some() && (told.is_none() || told > said), "{told:?} after {said:?}");
+    assert!(said.is_some() && told > said, "{told:?} after {said:?}");
     Ok(())
 }
 
@@ -219,34 +185,33 @@ fn put_back_an_idle_node(
     bank.end_processes([2]);
     bank.world.run_for(ms(5_000))?;
     bank.world.inject(Fault::BackUp { node: 0 });
-    let said = last_time_told(&mut bank, 0, ms(80_000))?;
+    let said = bank.last_time_told(0, ms(80_000))?;
     bank.kill([1]);
     bank.end_processes([0]);
     bank.step(ms(-70_000));
     bank.world.inject(Fault::Start { node: 0, loss: Loss::SinceBackup });
     bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
     bank.world.run_for(ms(10))?;
-    let told = bank.try_for(ms(75_000), 2, &Request::Now)?;
+    let told = bank.try_for(ms(3_000), 2, &Request::Now)?;
     Ok((said, told))
 }
 
-/// Nodes 0, 3 and 4 are most of the cluster. Node 3 is the only one of them in the quorum, and has no
-/// replica that would doubt its disk.
+/// Nodes 0, 3 and 4 are most of the cluster. Only node 3 returns, and has no replica that would doubt its disk.
 #[test]
-fn a_node_without_replicas_completes_no_quorum_from_an_old_disk() -> Result<(), Violation> {
+fn a_node_without_replicas_forgets_no_time_with_an_old_disk() -> Result<(), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
     bank.world.inject(Fault::BackUp { node: 3 });
     bank.end_processes(1..3);
-    let said = last_time_told(&mut bank, 3, ms(80_000))?;
+    let said = bank.last_time_told(3, ms(80_000))?;
     bank.kill([0, 3, 4]);
     bank.step(ms(-70_000));
     for (node, loss) in [(1, Loss::Unsynced), (2, Loss::Unsynced), (3, Loss::SinceBackup)] {
         bank.world.inject(Fault::Start { node, loss });
     }
-    waits_for(bank, 1, &[0, 4], said)
+    goes_on_without(bank, 1, &[0, 4], said)
 }
 
-/// The same, but the file is left to spread by itself, so the power is cut before every node has it.
+/// A dead node is replaced, and the file is left to spread by itself, so the power is cut before every node has it.
 fn tells_the_time_after_a_power_cut_while_files_spread(has_missed_both: bool) -> bool {
     let shape = Shape { nodes: 4, groups: 12, lanes: 2, ..Shape::default() };
     let mut bank = Bank::open(shape, None).unwrap();
@@ -268,7 +233,6 @@ fn a_power_cut_before_all_have_heard_of_a_retirement_stops_no_clock() {
     assert!(tells_the_time_after_a_power_cut_while_files_spread(false));
 }
 
-/// The file that two of them never had may have named other sources. The third knows that it did not.
 #[test]
 fn a_power_cut_before_two_have_heard_of_a_replacement_stops_no_clock() {
     assert!(tells_the_time_after_a_power_cut_while_files_spread(true), "all groups stop");
@@ -283,7 +247,7 @@ fn an_old_disk_whose_replicas_need_no_missing_node_forgets_no_time() -> Result<(
         bank.world.inject(Fault::BackUp { node: 0 });
         bank.part(&[0, 4], &[1, 2, 3], ms(7_500));
         (1..4).for_each(|node| bank.world.inject(Fault::Pause { node, length: ms(8_000) }));
-        let said = last_time_told(&mut bank, 0, ms(7_000))?;
+        let said = bank.last_time_told(0, ms(7_000))?;
         bank.kill([0, 4]);
         bank.step(ms(-20_000));
         bank.world.inject(Fault::Start { node: 0, loss: Loss::SinceBackup });
@@ -291,14 +255,13 @@ fn an_old_disk_whose_replicas_need_no_missing_node_forgets_no_time() -> Result<(
         if is_drained {
             bank.world.inject(Fault::Retire { node: 4 });
         }
-        // The other three are a quorum, so no operator is needed.
-        let told = bank.try_for(ms(90_000), 1, &Request::Now)?;
+        let told = bank.try_for(ms(3_000), 1, &Request::Now)?;
         assert!(said.is_some() && told > said, "time goes back: {told:?} after {said:?}");
     }
     Ok(())
 }
 
-/// Nodes 0 and 1 are most of the group, and so their own support. Once they are drained, the other three are all
+/// Nodes 0 and 1 are most of the group. Once they are drained, the other three are all
 /// the nodes that there are. Their marks prove their disks, before and after a second restart.
 pub fn after_draining_two_that_told_the_time() -> Result<(Bank, Timestamp), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
@@ -309,9 +272,9 @@ pub fn after_draining_two_that_told_the_time() -> Result<(Bank, Timestamp), Viol
     bank.step(ms(-70_000));
     (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
     bank.world.run_for(ms(10))?;
-    assert_eq!(bank.try_for(ms(20_000), 2, &Request::Now)?, None);
+    assert!(bank.last_time_told(2, ms(20_000))? > Some(said));
     (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
-    assert_eq!(bank.try_for(ms(5_000), 2, &Request::Now)?, None, "time goes back");
+    let said = bank.last_time_told(2, ms(5_000))?.expect("the three serve");
     bank.restart_processes(2..5)?;
     Ok((bank, said))
 }
@@ -319,10 +282,10 @@ pub fn after_draining_two_that_told_the_time() -> Result<(Bank, Timestamp), Viol
 #[test]
 fn draining_two_missing_machines_that_held_half_a_group_forgets_no_time() -> Result<(), Violation> {
     let (bank, said) = after_draining_two_that_told_the_time()?;
-    waits_for(bank, 2, &[0, 1], Some(said))
+    goes_on_without(bank, 2, &[0, 1], Some(said))
 }
 
-/// Nodes 0 and 1 are most of the group, and so their own support. They are cut off, and never hear that some of
+/// Nodes 0 and 1 are most of the group. They are cut off, and never hear that some of
 /// them are drained. The other three serve by the new file.
 fn with_two_cut_off(drained: &[NodeId]) -> Result<Bank, Violation> {
     let (mut bank, length) = (Bank::with_two_spare_nodes(None)?, ms(85_000));
@@ -338,34 +301,11 @@ fn machines_that_are_drained_while_cut_off_tell_no_time_that_is_forgotten() -> R
     for drained in [&[0, 1][..], &[0]] {
         let mut bank = with_two_cut_off(drained)?;
         bank.end_processes(2..5);
-        let said = last_time_told(&mut bank, 0, ms(79_000))?;
+        let said = bank.last_time_told(0, ms(79_000))?;
         bank.kill(0..2);
         bank.step(ms(-70_000));
         (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
-        waits_for(bank, 2, &[0, 1], said)?;
-    }
-    Ok(())
-}
-
-/// The write-off may come before the drain or after it, and one node that hears it is enough.
-#[test]
-fn no_restart_waits_for_drained_machines_that_were_written_off() -> Result<(), Violation> {
-    for (before, after) in [(false, false), (true, false), (false, true)] {
-        let shape = Shape { nodes: 5, groups: 1, stock_masters: true, ..Shape::default() };
-        let mut bank = Bank::open(shape, None)?;
-        let write_off_if = |bank: &mut Bank, is_due: bool| {
-            if is_due {
-                bank.world.inject(Fault::ClockCommand { node: 3, lost: vec![0, 1] });
-            }
-            bank.world.run_for(ms(10_000))
-        };
-        bank.kill(0..2);
-        write_off_if(&mut bank, before)?;
-        (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
-        bank.world.run_for(ms(5_000))?;
-        write_off_if(&mut bank, after)?;
-        bank.restart_processes(2..5)?;
-        assert_eq!(bank.try_for(ms(65_000), 2, &Request::Now)?.is_some(), before || after);
+        goes_on_without(bank, 2, &[0, 1], said)?;
     }
     Ok(())
 }
@@ -380,37 +320,17 @@ fn no_restart_waits_for_machines_that_have_since_heard_of_their_drain() -> Resul
     Ok(())
 }
 
-/// A release says nothing of them. Once the others have served without them, no later start waits.
+/// Node 3 has no replica. With node 2 it is half of the cluster.
 #[test]
-fn only_a_write_off_ends_the_wait_for_two_drained_machines() -> Result<(), Violation> {
-    let (mut bank, _) = after_draining_two_that_told_the_time()?;
-    for lost in [vec![], vec![0, 1]] {
-        assert_eq!(bank.try_for(ms(65_000), 2, &Request::Now)?, None);
-        (2..5).for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: lost.clone() }));
-    }
-    let told = bank.try_for(ms(1_000), 2, &Request::Now)?;
-    bank.world.run_for(ms(1_000))?;
-    bank.restart_processes(2..5)?;
-    assert!(told.is_some() && bank.try_for(ms(5_000), 2, &Request::Now)? > told);
-    Ok(())
-}
-
-/// Node 3 has no replica. With node 2 it is half of the cluster, so the two may have told a time by themselves.
-#[test]
-fn a_release_lets_a_node_without_replicas_count_unless_its_disk_is_empty() -> Result<(), Violation>
+fn a_node_without_replicas_serves_on_any_disk_beside_a_dead_one() -> Result<(), Violation>
 {
     for loss in [Loss::Unsynced, Loss::Everything] {
         let shape = Shape { nodes: 4, groups: 1, lanes: 2, ..Shape::default() };
-        let mut bank = Bank::open(Shape { stock_masters: true, ..shape }, None)?;
+        let mut bank = Bank::open(shape, None)?;
         bank.kill([2]);
         bank.world.inject(Fault::Crash { node: 3, loss, length: ms(1) });
         bank.restart_processes(0..2)?;
-        assert_eq!(bank.try_for(ms(70_000), 0, &Request::Now)?, None);
-        bank.world.inject(Fault::ClockCommand { node: 3, lost: vec![] });
-        let told = bank.try_for(ms(1_000), 0, &Request::Now)?;
-        assert_eq!(told.is_some(), loss == Loss::Unsynced);
-        bank.world.inject(Fault::ClockCommand { node: 0, lost: vec![2] });
-        bank.world.inject(Fault::ClockCommand { node: 1, lost: vec![2] });
+        assert!(bank.try_for(ms(1_000), 0, &Request::Now)?.is_some());
         // The two voters restarted together, so neither has backed the other.
         bank.world.run_for(ms(6_000))?;
         bank.world.inject(Fault::WriteOff { groups: vec![0], lost: vec![2] });
@@ -442,16 +362,16 @@ fn a_power_cut_during_a_drain_stops_only_the_groups_that_are_held() -> Result<()
     Ok(())
 }
 
-/// Nodes 0 and 4 tell the time while the others are paused. Node 0 is put back with its counter set forward, so its
-/// clock stays joined. Its masters end its era, and it hears no peer until the sources have stepped back.
+/// Nodes 0 and 4 tell the time while the others are paused. Node 0 is put back with its counter set forward,
+/// and hears no peer until the sources have stepped back.
 #[test]
-fn a_restored_machine_whose_clock_stays_joined_does_not_trust_its_disk() -> Result<(), Violation> {
+fn a_restored_machine_whose_counter_is_set_forward_forgets_no_time() -> Result<(), Violation> {
     let open = || Bank::with_two_spare_nodes(None);
     let (mut bank, copy) = (open()?, open()?);
     bank.world.take_snapshot_from(0, copy.world);
     bank.part(&[0, 4], &[1, 2, 3], ms(9_500));
     (1..4).for_each(|node| bank.world.inject(Fault::Pause { node, length: ms(10_000) }));
-    let said = last_time_told(&mut bank, 0, ms(7_000))?;
+    let said = bank.last_time_told(0, ms(7_000))?;
     bank.kill([4]);
     bank.world.run_for(ms(50))?;
     let counter = bank.world.counter(0);
@@ -461,15 +381,14 @@ fn a_restored_machine_whose_clock_stays_joined_does_not_trust_its_disk() -> Resu
     bank.world.run_for(ms(1_000))?;
     bank.step(ms(-20_000));
     bank.world.run_for(ms(3_000))?;
-    let told = bank.try_for(ms(90_000), 1, &Request::Now)?;
+    let told = bank.try_for(ms(3_000), 1, &Request::Now)?;
     assert!(said.is_some() && told > said, "time goes back: {told:?} after {said:?}");
     Ok(())
 }
 
-/// As in `draining_two_missing_machines_begins_no_line…`, but each of the three has replicas and a saved time.
-/// Most of those disks are good, and still none has what was said.
+/// As in `draining_two_missing_machines_forgets…`, but each of the three has replicas and a saved time.
 #[test]
-fn doubted_nodes_are_no_sponsor_although_they_are_a_quorum() -> Result<(), Violation> {
+fn three_rebooted_nodes_with_replicas_forget_no_time_that_two_drained_ones_told() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape { nodes: 5, groups: 5, ..Shape::default() }, None)?;
     bank.kill(2..5);
     bank.world.run_for(ms(80_000))?;
@@ -478,14 +397,14 @@ fn doubted_nodes_are_no_sponsor_although_they_are_a_quorum() -> Result<(), Viola
     bank.step(ms(-70_000));
     (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
     (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
-    waits_for(bank, 2, &[0, 1], Some(said))
+    goes_on_without(bank, 2, &[0, 1], Some(said))
 }
 
 /// Node 1 comes back empty across a step. The other two have lost nothing, and wait for no retired node.
 #[test]
 fn a_step_beside_a_lost_disk_stops_neither_the_clocks_nor_the_groups() -> Result<(), Violation> {
     for has_retired in [false, true] {
-        let mut bank = Bank::open(Shape { stock_masters: true, ..Shape::default() }, None)?;
+        let mut bank = Bank::open(Shape::default(), None)?;
         if has_retired {
             bank.world.inject(Fault::AddNode { region: 0 });
             bank.world.inject(Fault::Retire { node: 2 });
@@ -507,16 +426,16 @@ fn a_step_beside_a_lost_disk_stops_neither_the_clocks_nor_the_groups() -> Result
 }
 
 /// As in `an_old_disk_whose_replicas…`, but node 4 comes back. Its proof is a little below the last answer, and
-/// is heard when the clocks are between the two. So nobody sees a proof ahead, and only node 4 is below its minimum timestamp.
+/// is heard when the sources are between the two.
 #[test]
-fn an_old_disk_that_hears_a_proof_late_waits_for_what_was_told_beyond_it() -> Result<(), Violation>
+fn an_old_disk_that_hears_a_proof_late_is_above_what_was_told_beyond_it() -> Result<(), Violation>
 {
     for early in [300, 500, 700] {
         let mut bank = Bank::with_two_spare_nodes(None)?;
         bank.world.inject(Fault::BackUp { node: 0 });
         bank.part(&[0, 4], &[1, 2, 3], ms(7_500));
         (1..4).for_each(|node| bank.world.inject(Fault::Pause { node, length: ms(8_000) }));
-        last_time_told(&mut bank, 0, ms(6_000))?;
+        bank.last_time_told(0, ms(6_000))?;
         bank.world.inject(Fault::SlowDisk { node: 4, length: ms(900) });
         bank.world.run_for(ms(800))?;
         let said = bank.try_for(ms(1), 0, &Request::Now)?;
@@ -532,7 +451,7 @@ fn an_old_disk_that_hears_a_proof_late_waits_for_what_was_told_beyond_it() -> Re
     Ok(())
 }
 
-/// The seeds' operator would end such a wait, so here there is none. One node or one region dies, and is replaced.
+/// One node or one region dies, and is replaced.
 /// Voters that restart together do not back each other, so their groups do need a write-off.
 #[test]
 fn the_clocks_need_no_operator_after_restarts_around_the_replacement_of_the_dead()
@@ -549,9 +468,7 @@ fn the_clocks_need_no_operator_after_restarts_around_the_replacement_of_the_dead
             }
             bank.world.run_for(ms(gap))?;
             bank.restart_processes(live.iter().copied())?;
-            // Without a region, the rest may have to outlast its support.
-            let patience = ms(if dead.len() > 1 { 65_000 } else { 5_000 });
-            let told = bank.try_for(patience, 0, &Request::Now)?;
+            let told = bank.try_for(ms(5_000), 0, &Request::Now)?;
             assert!(told.is_some(), "{nodes} nodes, {restarts_first}, {gap} ms");
             for _ in live {
                 bank.world.run_for(ms(3_000))?;

@@ -1,4 +1,4 @@
-//! Ways for an old line to outlive the start of a new one, or for a new one to be forgotten.
+//! Steps that reach some nodes late, or are undone while nodes restart.
 
 use meridian_model::*;
 use meridian_sim::{Cut, Fault, Hardware, Loss, Shape, Violation};
@@ -28,17 +28,17 @@ fn a_retired_node_whose_masters_step_late_is_no_witness_for_the_old_line() -> Re
                 }
             }
         }
-        assert!(bank.tells_the_time(0)?, "{by}: the others wait only for late masters");
+        assert!(bank.tells_the_time(0)?, "{by}: the others have stopped");
         assert!(Some(bank.insist_across_cut(2, &Request::Now)?) > said);
         bank.world.judge_timing()?;
     }
     Ok(())
 }
 
-/// Node 2 is down, and the other two disks hang. A step forward of under a second stays within
-/// what the saved proofs allow. Both nodes then restart, and the sources step back.
+/// Node 2 is down, and the other two disks hang.
+/// Both nodes restart after a short step forward, and the sources step back.
 #[test]
-fn a_short_step_forward_is_saved_before_it_is_served() -> Result<(), Violation> {
+fn a_short_step_forward_that_no_node_has_saved_lets_no_time_go_back() -> Result<(), Violation> {
     for by in [300, 450, 550, 650, 750].map(ms) {
         let mut bank = Bank::open(Shape::default(), None)?;
         bank.kill([2]);

@@ -1,5 +1,4 @@
-//! Nodes that were drained in the ordinary way are not waited for at a later power cut or step.
-//! Two that were silent are, until they are written off.
+//! No clock waits for a drained node at a later power cut or step, whether or not that was silent.
 
 use meridian_model::*;
 use meridian_sim::{Fault, Loss, Shape, Violation};
@@ -38,9 +37,7 @@ fn needs_no_operator(mut bank: Bank) -> Result<(), Violation> {
     bank.step(ms(-1_000));
     bank.world.run_for(ms(25_000))?;
     for &node in &nodes {
-        for lane in bank.world.lanes_of(node) {
-            assert_eq!(lane.clock_waits_for, None, "node {node}, after a step");
-        }
+        assert!(bank.tells_the_time(node)?, "node {node}, after a step");
     }
     bank.restart(nodes.iter().copied())?;
     assert!(bank.try_for(ms(25_000), nodes[0], &Request::Now)?.is_some(), "after a power cut");
@@ -92,7 +89,7 @@ fn clocks_do_not_wait_for_a_node_that_was_replaced_while_another_was_down() -> R
         [(false, Loss::Unsynced), (true, Loss::Unsynced), (true, Loss::Everything)]
     {
         let mut bank = Bank::open(
-            Shape { nodes: 5, lanes: 2, stock_masters: true, ..Shape::default() },
+            Shape { nodes: 5, lanes: 2, ..Shape::default() },
             None,
         )?;
         bank.end_processes([1]);
@@ -102,12 +99,6 @@ fn clocks_do_not_wait_for_a_node_that_was_replaced_while_another_was_down() -> R
         bank.world.run_for(ms(3_000))?;
         bank.world.inject(Fault::Start { node: 1, loss });
         bank.world.run_for(ms(25_000))?;
-        if loss == Loss::Everything {
-            // The two may have told a time by themselves, and neither disk is here.
-            assert!(bank.world.lanes_of(2).all(|it| it.clock_waits_for == Some(vec![0])));
-            (1..6).for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: vec![0] }));
-            bank.world.run_for(ms(10_000))?;
-        }
         needs_no_operator(bank)?;
     }
     Ok(())
@@ -120,9 +111,6 @@ fn clocks_do_not_wait_for_a_lost_region_that_was_drained() -> Result<(), Violati
         bank.kill(lost.iter().copied());
         if regions == 2 {
             bank.write_off(lost)?;
-            for node in [0, 2, 4] {
-                bank.world.inject(Fault::ClockCommand { node, lost: lost.to_vec() });
-            }
         }
         bank.world.run_for(ms(10_000))?;
         retire(&mut bank, lost, true)?;
@@ -134,7 +122,7 @@ fn clocks_do_not_wait_for_a_lost_region_that_was_drained() -> Result<(), Violati
 
 /// In the end no disk is left that was there when the first two were drained.
 #[test]
-fn empty_and_old_disks_learn_which_files_are_closed() -> Result<(), Violation> {
+fn empty_and_old_disks_wait_for_no_drained_node() -> Result<(), Violation> {
     let mut bank = open(1, 5)?;
     bank.world.inject(Fault::BackUp { node: 2 });
     retire(&mut bank, &[0, 1], false)?;
@@ -147,7 +135,7 @@ fn empty_and_old_disks_learn_which_files_are_closed() -> Result<(), Violation> {
 }
 
 #[test]
-fn clocks_do_not_wait_for_the_drained_anchors_of_a_large_cluster() -> Result<(), Violation> {
+fn clocks_do_not_wait_for_the_drained_voters_of_a_large_cluster() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape { nodes: 68, groups: 2, ..Shape::default() }, None)?;
     for _ in 0..2 {
         let first = bank.world.topology().placement[0].wanted.to_vec();
@@ -156,12 +144,11 @@ fn clocks_do_not_wait_for_the_drained_anchors_of_a_large_cluster() -> Result<(),
     needs_no_operator(bank)
 }
 
-/// They hold no replica, so every group is in place at once. They take the file just after the others have asked them.
-/// This is why `drain` gives the others two seconds to ask again.
+/// They hold no replica, so every group is in place at once.
 #[test]
-fn idle_nodes_that_are_drained_must_run_until_they_have_been_asked() -> Result<(), Violation> {
+fn idle_nodes_may_be_switched_off_as_soon_as_they_are_drained() -> Result<(), Violation> {
     for (lag, stays) in [(5, 20), (5, 2_000), (1_500, 2_000)] {
-        let shape = Shape { nodes: 6, groups: 1, stock_masters: true, ..Shape::default() };
+        let shape = Shape { nodes: 6, groups: 1, ..Shape::default() };
         let mut bank = Bank::open(shape, None)?;
         (3..6).for_each(|node| bank.world.inject(Fault::StaleFile { node, length: ms(600_000) }));
         (3..6).for_each(|node| bank.world.inject(Fault::Retire { node }));
@@ -172,22 +159,17 @@ fn idle_nodes_that_are_drained_must_run_until_they_have_been_asked() -> Result<(
         bank.kill(3..6);
         bank.world.run_for(ms(10_000))?;
         bank.restart(0..3)?;
-        let told = bank.try_for(ms(65_000), 0, &Request::Now)?;
-        assert_eq!(told.is_some(), stays == 2_000, "{lag} ms late, for {stays} ms");
+        let told = bank.try_for(ms(3_000), 0, &Request::Now)?;
+        assert!(told.is_some(), "{lag} ms late, for {stays} ms");
     }
     Ok(())
 }
 
 /// Two of four machines die together and are replaced, and no group needs a write-off. Long after, all sources step back.
-pub fn after_a_step_since_two_were_replaced(
-    is_written_off: bool,
-) -> Result<(Bank, Timestamp), Violation> {
+fn after_a_step_since_two_were_replaced() -> Result<(Bank, Timestamp), Violation> {
     let mut bank = Bank::open(Shape { nodes: 4, groups: 1, lanes: 2, ..Shape::default() }, None)?;
     bank.kill(DEAD);
     retire(&mut bank, &DEAD, true)?;
-    if is_written_off {
-        write_off_the_dead(&mut bank);
-    }
     bank.world.run_for(ms(30_000))?;
     assert_eq!(bank.world.unsettled(), None);
     let paid = bank.insist(0, &bank.payment(1, 2))?;
@@ -198,26 +180,21 @@ pub fn after_a_step_since_two_were_replaced(
 
 const DEAD: [NodeId; 2] = [2, 3];
 
-fn write_off_the_dead(bank: &mut Bank) {
-    for node in active(bank) {
-        bank.world.inject(Fault::ClockCommand { node, lost: DEAD.to_vec() });
-    }
+#[test]
+fn neither_a_step_nor_a_restart_of_all_waits_for_two_replaced_machines() -> Result<(), Violation> {
+    let (mut bank, paid) = after_a_step_since_two_were_replaced()?;
+    bank.assert_goes_on(0, Some(paid));
+    bank.restart_processes([0, 1, 4, 5])?;
+    bank.assert_goes_on(0, Some(paid));
+    Ok(())
 }
 
-/// Every active node is up, and they agree. But the two could have been only cut off, and have told a time by themselves.
+/// They hear no master from just before the step.
 #[test]
-fn a_step_after_two_dead_machines_were_replaced_costs_only_a_pause() {
-    let (mut bank, _) = after_a_step_since_two_were_replaced(false).unwrap();
-    let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
-    assert!(told.is_some(), "the clocks wait for the replaced machines");
-}
-
-/// They are their own support, and hear no master from just before the step.
-#[test]
-fn two_replaced_machines_that_serve_on_tell_no_time_out_of_order_with_the_next_line()
+fn two_replaced_machines_that_serve_on_tell_no_time_out_of_order()
 -> Result<(), Violation> {
-    for (step, stock_masters) in [(-5_000, false), (-5_000, true), (100_000, true)] {
-        let shape = Shape { nodes: 4, groups: 1, stock_masters, ..Shape::default() };
+    for step in [-5_000, 100_000] {
+        let shape = Shape { nodes: 4, groups: 1, ..Shape::default() };
         let (mut bank, long) = (Bank::open(shape, None)?, ms(600_000));
         DEAD.into_iter()
             .for_each(|node| bank.world.inject(Fault::StaleFile { node, length: long }));
@@ -245,26 +222,17 @@ fn two_replaced_machines_that_serve_on_tell_no_time_out_of_order_with_the_next_l
 }
 
 #[test]
-fn a_write_off_of_two_replaced_machines_prevents_or_ends_the_wait_after_a_step()
--> Result<(), Violation> {
-    for is_early in [true, false] {
-        let (mut bank, paid) = after_a_step_since_two_were_replaced(is_early)?;
-        if !is_early {
-            assert_eq!(bank.try_for(ms(50_000), 0, &Request::Now)?, None);
-            assert!(bank.world.lanes_of(0).all(|it| it.clock_waits_for == Some(DEAD.to_vec())));
-            write_off_the_dead(&mut bank);
-        }
-        assert!(bank.try_for(ms(1_000), 0, &Request::Now)? > Some(paid), "{is_early}");
-        bank.insist(0, &bank.payment(2, 3))?;
-        (1..=30).try_for_each(|wallet| bank.insist(1, &read(wallet)).map(drop))?;
-        // The followers' books are compared too, and they hear of the last commit by a heartbeat.
-        bank.world.run_for(ms(200))?;
-        bank.world.judge()?;
-    }
-    Ok(())
+fn payments_go_on_after_a_step_since_two_machines_were_replaced() -> Result<(), Violation> {
+    let (mut bank, paid) = after_a_step_since_two_were_replaced()?;
+    assert!(bank.try_for(ms(1_000), 0, &Request::Now)? > Some(paid));
+    bank.insist(0, &bank.payment(2, 3))?;
+    (1..=30).try_for_each(|wallet| bank.insist(1, &read(wallet)).map(drop))?;
+    // The followers' books are compared too, and they hear of the last commit by a heartbeat.
+    bank.world.run_for(ms(200))?;
+    bank.world.judge()
 }
 
-/// No new line waits for them, and when they hear their masters again there is no step to see.
+/// When they hear their masters again there is no step to see.
 #[test]
 fn retired_nodes_that_miss_a_step_and_its_undoing_tell_no_earlier_time() -> Result<(), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
@@ -304,8 +272,8 @@ fn retired_nodes_whose_successors_never_started_outlast_silent_masters() -> Resu
 }
 
 #[test]
-fn under_real_servers_restarts_just_after_a_replacement_stop_no_clock() {
-    let mut bank = Bank::open(Shape { stock_masters: true, ..Shape::default() }, None).unwrap();
+fn restarts_just_after_a_replacement_stop_no_clock() {
+    let mut bank = Bank::open(Shape::default(), None).unwrap();
     bank.kill([2]);
     bank.world.inject(Fault::AddNode { region: 0 });
     bank.world.inject(Fault::Retire { node: 2 });
@@ -313,14 +281,14 @@ fn under_real_servers_restarts_just_after_a_replacement_stop_no_clock() {
         bank.world.run_for(ms(100)).unwrap();
         bank.restart_processes([node]).unwrap();
     }
-    let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
+    let told = bank.try_for(ms(3_000), 0, &Request::Now).unwrap();
     assert!(told.is_some(), "the clocks wait for the retired node");
 }
 
-/// The others close the file in which the successor and a drained node are half of a group, since none has met the successor.
+/// The successor and a drained node are half of a group by the file that they keep.
 #[test]
 fn a_successor_with_an_old_file_tells_no_time_that_is_forgotten() -> Result<(), Violation> {
-    let shape = Shape { nodes: 5, groups: 6, stock_masters: true, ..Shape::default() };
+    let shape = Shape { nodes: 5, groups: 6, ..Shape::default() };
     let (mut bank, successor) = (Bank::open(shape, None)?, 5);
     bank.world.inject(Fault::AddNode { region: 0 });
     bank.part(&[successor], &[0, 1, 2, 3, 4], ms(10_000));
@@ -340,7 +308,30 @@ fn a_successor_with_an_old_file_tells_no_time_that_is_forgotten() -> Result<(), 
     bank.step(ms(-70_000));
     rest.iter().for_each(|&node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
     bank.world.run_for(ms(10))?;
-    let told = bank.try_for(ms(65_000), rest[0], &Request::Now)?;
+    let told = bank.try_for(ms(3_000), rest[0], &Request::Now)?;
     assert!(told > said, "time goes back: {told:?} after {said:?}");
     Ok(())
+}
+
+#[test]
+fn a_drain_before_the_successors_start_stops_no_clock_beside_a_silent_node() {
+    let mut bank = crate::isolated_minority::before_the_successors(1).unwrap();
+    bank.insist(0, &Request::Now).unwrap();
+    bank.kill([2]);
+    bank.world.run_for(ms(5_000)).unwrap();
+    let told = bank.try_for(ms(3_000), 0, &Request::Now).unwrap();
+    assert!(told.is_some(), "the clocks wait for the successors");
+}
+
+#[test]
+fn restarts_between_an_addition_and_a_drain_stop_no_clock() {
+    let mut bank = Bank::open(Shape::default(), None).unwrap();
+    bank.kill([2]);
+    bank.world.inject(Fault::AddNode { region: 0 });
+    bank.part(&[3], &[0, 1], ms(6_000));
+    bank.world.run_for(ms(5_900)).unwrap();
+    bank.world.inject(Fault::Retire { node: 2 });
+    bank.restart_processes(0..2).unwrap();
+    let told = bank.try_for(ms(3_000), 0, &Request::Now).unwrap();
+    assert!(told.is_some(), "the clocks wait for the retired node");
 }

@@ -6,8 +6,8 @@ use meridian_time::Span;
 
 use crate::bank::{Bank, ms};
 
-fn far_apart(stock_masters: bool) -> Result<Bank, Violation> {
-    let shape = Shape { regions: 3, wan_delay: ms(140), stock_masters, ..Shape::default() };
+fn far_apart() -> Result<Bank, Violation> {
+    let shape = Shape { regions: 3, wan_delay: ms(140), ..Shape::default() };
     let mut bank = Bank::open(shape, None)?;
     bank.world.run_for(ms(10_000))?;
     Ok(bank)
@@ -21,20 +21,17 @@ fn pays_within(bank: &mut Bank, millis: i64) -> Result<bool, Violation> {
 
 #[test]
 fn payments_between_far_regions_go_on_after_a_step_back() -> Result<(), Violation> {
-    for stock_masters in [false, true] {
-        let mut bank = far_apart(stock_masters)?;
-        assert!(pays_within(&mut bank, 5_000)?);
-        bank.step(ms(-1_000));
-        bank.world.run_for(ms(2_000))?;
-        assert!(pays_within(&mut bank, 30_000)?, "stock servers: {stock_masters}");
-        bank.world.judge_timing()?;
-    }
-    Ok(())
+    let mut bank = far_apart()?;
+    assert!(pays_within(&mut bank, 5_000)?);
+    bank.step(ms(-1_000));
+    bank.world.run_for(ms(2_000))?;
+    assert!(pays_within(&mut bank, 30_000)?);
+    bank.world.judge_timing()
 }
 
 #[test]
 fn a_node_whose_counter_has_jumped_back_hears_its_peers_again() -> Result<(), Violation> {
-    let mut bank = far_apart(true)?;
+    let mut bank = far_apart()?;
     assert!(pays_within(&mut bank, 5_000)?);
     bank.world.inject(Fault::Jump { node: 0, by: ms(-3_600_000) });
     bank.world.run_for(ms(30_000))?;
@@ -44,9 +41,8 @@ fn a_node_whose_counter_has_jumped_back_hears_its_peers_again() -> Result<(), Vi
 }
 
 /// 50 kB/s is over three times what they need when idle, and too little for a poll in every tick.
-/// At 33 kB/s the questions about the clocks must back off too.
 #[test]
-fn starved_nodes_far_apart_join_after_a_restart_of_all() -> Result<(), Violation> {
+fn starved_nodes_far_apart_serve_after_a_restart_of_all() -> Result<(), Violation> {
     for case in [(true, 20, 60_000), (false, 20, 60_000), (true, 30, 90_000)] {
         let (is_power_cut, micros_per_byte, limit) = case;
         let shape =
@@ -73,7 +69,7 @@ fn starved_nodes_far_apart_join_after_a_restart_of_all() -> Result<(), Violation
         }
         assert!(first_leaders.iter().all(Option::is_some), "{case:?}: {first_leaders:?}");
         assert!(bank.try_for(ms(5_000), 0, &Request::Now)?.is_some(), "{case:?}");
-        // Any voter may win an election, and can hand the lead back only once the clocks have joined.
+        // Any voter may win an election, and can hand the lead back only once the clocks serve.
         let preferred = bank.world.topology().placement.iter().map(|it| Some(it.wanted[0]));
         for ((group, preferred), first) in (0..).zip(preferred.clone()).zip(first_leaders) {
             let has_kept_it = bank.world.leader_of(group) == preferred;

@@ -34,7 +34,7 @@ fn nodes_that_restart_keep_order_across_a_step_that_hides_in_a_round_trip() -> R
                 bank.world.run_for(ms(5))?;
             }
             let asked = bank.world.now();
-            assert!(bank.tells_the_time(0)? && bank.world.now() - asked < ms(8), "the doubt ends");
+            assert!(bank.tells_the_time(0)? && bank.world.now() - asked < ms(8), "the cover narrows");
             assert!(Some(bank.insist(0, &bank.payment(1, 2))?) > said);
         }
     }
@@ -129,7 +129,7 @@ fn far_regions_keep_order_across_steps_that_no_clock_sees() -> Result<(), Violat
 
 /// Region 0's nodes restart while their masters are too wide to serve. Those step as they become narrow again.
 #[test]
-fn a_run_has_not_lasted_while_it_was_too_wide_to_cover_anything() -> Result<(), Violation> {
+fn nodes_that_start_under_wide_masters_keep_order_across_a_step() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape { regions: 3, nodes: 9, ..Shape::default() }, None)?;
     for master in 0..5 {
         let fault = Some(meridian_clock::Fault::Widen(ms(60)));
@@ -154,16 +154,14 @@ fn pause_after_a_step_is_undone(clock_width: Span) -> Result<Span, Violation> {
     Ok(bank.world.now() - stepped)
 }
 
-/// The line that they return to has grown too wide to show how far it is from the new one.
 #[test]
 fn a_step_that_is_undone_stops_wide_clocks_for_under_a_second() {
     assert!(pause_after_a_step_is_undone(ms(19)).unwrap() < ms(1_000), "the pause is too long");
 }
 
 #[test]
-fn the_pause_after_an_undone_step_ends_unaided_and_is_short_for_narrow_clocks()
+fn the_pause_after_an_undone_step_is_short_for_narrow_clocks()
 -> Result<(), Violation> {
-    assert!(pause_after_a_step_is_undone(ms(19))? < ms(7_100));
     assert!(pause_after_a_step_is_undone(ms(10))? < ms(1_000));
     Ok(())
 }

@@ -1,18 +1,18 @@
 //! After a step back no node answers from below what was said, however little it knows of that.
-//!
-//! With joining, the nodes that are cut off must refuse. The cuts are then mended, and the order is checked.
 
 use meridian_model::*;
 use meridian_sim::{Cut, Fault, Loss, Shape, Violation};
 use meridian_time::Span;
 
-use super::WITHOUT;
 use crate::bank::{Bank, ms, read};
+
+/// A little less than a sample's life.
+const HOLDOVER_MS: i64 = 9_000;
 
 /// Nodes 3 and 4 read old history. Their answers come ever later, but each has a newer time.
 #[test]
 fn nodes_behind_a_growing_queue_do_not_take_its_time_for_the_newest() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     let at = ReadAt::Timestamp(bank.insist(0, &read(1))?);
     bank.world.run_for(ms(1_000))?;
     for lag in 1..=1_500 {
@@ -47,7 +47,7 @@ fn nodes_that_lose_touch_just_before_a_step_back_wait_for_all_that_others_may_ha
         |node| Fault::Crash { node, loss: Loss::Unsynced, length: ms(1_500) },
     ];
     for (trouble, phase) in troubles.into_iter().flat_map(|it| [(it, 0), (it, 70), (it, 140)]) {
-        let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
+        let mut bank = Bank::with_two_spare_nodes(None)?;
         bank.world.run_for(ms(3_000 + phase))?;
         bank.part(&[0, 1, 2], &[3, 4], ms(10_000));
         [3, 4].into_iter().for_each(|node| bank.world.inject(trouble(node)));
@@ -61,7 +61,7 @@ fn nodes_that_lose_touch_just_before_a_step_back_wait_for_all_that_others_may_ha
 /// Nodes 3 and 4 have long been down. They hear only from node 2, which lost touch before the step.
 #[test]
 fn an_old_proof_from_a_peer_is_not_taken_for_a_new_one() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(6_000) });
     }
@@ -76,7 +76,7 @@ fn an_old_proof_from_a_peer_is_not_taken_for_a_new_one() -> Result<(), Violation
 /// As above, but the counters of nodes 3 and 4 cannot say how old node 2's proof is.
 fn hear_only_a_peer_that_lost_touch(away: fn(NodeId) -> Fault, step: Span, alone_for: Span) {
     let tell = || {
-        let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
+        let mut bank = Bank::with_two_spare_nodes(None)?;
         bank.part(&[3, 4], &[0, 1, 2], alone_for);
         [3, 4].into_iter().for_each(|node| bank.world.inject(away(node)));
         bank.world.run_for(ms(4_500))?;
@@ -109,7 +109,7 @@ fn nodes_that_already_wait_for_an_older_proof_learn_how_old_a_newer_one_is() {
 /// Nodes 3 and 4 hear the others just before the step, but only while their own clocks are starting.
 #[test]
 fn a_node_whose_clock_refuses_still_learns_how_far_time_has_come() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(6_000) });
     }
@@ -125,7 +125,7 @@ fn a_node_whose_clock_refuses_still_learns_how_far_time_has_come() -> Result<(),
 #[test]
 fn nodes_that_sleep_for_long_confirm_no_transfer_below_an_earlier_one() -> Result<(), Violation> {
     for (phase, within) in (0..200).step_by(20).flat_map(|it| [(it, 0), (it, 250)]) {
-        let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, WITHOUT)?;
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, None)?;
         bank.world.run_for(ms(3_000 + phase))?;
         bank.part(&[0, 1, 2], &[3, 4, 5], ms(60_000));
         for node in [4, 5] {
@@ -154,7 +154,7 @@ fn nodes_that_sleep_for_long_confirm_no_transfer_below_an_earlier_one() -> Resul
 /// Node 0 has no good time and a fast counter. Node 1 pauses briefly, and node 2 has no fault at all.
 #[test]
 fn one_wrong_counter_does_not_prolong_a_short_pause_of_another_node() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 3, groups: 1, ..Shape::default() }, WITHOUT)?;
+    let mut bank = Bank::open(Shape { nodes: 3, groups: 1, ..Shape::default() }, None)?;
     bank.world.inject(Fault::SlowTime { node: 0, lag: ms(500), length: ms(600_000) });
     bank.world.run_for(ms(2_000))?;
     bank.world.inject(Fault::Drift { node: 0, ppb: 900_000_000, length: ms(600_000) });
@@ -172,7 +172,7 @@ fn one_wrong_counter_does_not_prolong_a_short_pause_of_another_node() -> Result<
 /// Nodes 3 and 4 have lost their disks. They hear only from node 2, which slept through the step.
 #[test]
 fn a_peer_that_slept_for_long_says_how_old_its_proof_may_be() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Everything, length: ms(5_500) });
     }
@@ -189,7 +189,7 @@ fn a_peer_that_slept_for_long_says_how_old_its_proof_may_be() -> Result<(), Viol
 #[test]
 fn a_sleeper_does_not_take_the_word_of_a_machine_that_was_frozen_for_as_long_as_the_step()
 -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     bank.world.run_for(ms(3_000))?;
     bank.part(&[0, 1, 2], &[3, 4], ms(60_000));
     bank.world.inject(Fault::Pause { node: 3, length: ms(2_000) });
@@ -208,7 +208,7 @@ fn a_stamp_does_not_rest_only_on_a_participant_that_missed_a_step() -> Result<()
 
 /// Among so many machines a transfer is hasty only if it does without a third clock.
 fn six_machines(third_clock: bool) -> Result<Bank, Violation> {
-    let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, WITHOUT)?;
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, None)?;
     if !third_clock {
         bank.world.remove_safeguard(meridian_engine::Safeguard::ThirdClock);
     }
@@ -231,10 +231,10 @@ fn pay_a_blind_participant(third_clock: bool) -> Result<(), Violation> {
     Ok(())
 }
 
-/// Its masters take up to 125 ms to correct it, and two others outvote its counter. Joining adds the pause.
+/// Its masters take up to 125 ms to correct it.
 #[test]
-fn a_far_jump_of_one_counter_costs_no_wait_for_the_bar() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape::default(), WITHOUT)?;
+fn a_far_jump_of_one_counter_costs_under_300_ms() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), None)?;
     for by in [1_000, 5_000, 40_000, 3_600_000, -1_000, -3_600_000] {
         bank.world.run_for(ms(3_000))?;
         let jumped = bank.world.now();
@@ -243,8 +243,7 @@ fn a_far_jump_of_one_counter_costs_no_wait_for_the_bar() -> Result<(), Violation
         for node in [0, 2, 1] {
             bank.insist(node, &bank.payment(1, 2))?;
         }
-        let pause = if WITHOUT.is_none() { ms(400) } else { Span::ZERO };
-        let waited = bank.world.now() - jumped - pause;
+        let waited = bank.world.now() - jumped;
         assert!(waited < ms(300), "{by}: {waited}");
     }
     bank.world.judge_timing()
@@ -254,12 +253,12 @@ fn a_far_jump_of_one_counter_costs_no_wait_for_the_bar() -> Result<(), Violation
 fn masters_that_are_slow_to_reach_cause_no_refusal_while_the_last_agreement_serves()
 -> Result<(), Violation> {
     for lag in [19, 30, -30, 300, 1_000] {
-        let mut bank = Bank::open(Shape::default(), WITHOUT)?;
+        let mut bank = Bank::open(Shape::default(), None)?;
         let refusing = bank.world.coverage()["turns with a refusing clock"];
         for node in 0..3 {
-            bank.world.inject(Fault::SlowTime { node, lag: ms(lag), length: ms(20_000) });
+            bank.world.inject(Fault::SlowTime { node, lag: ms(lag), length: ms(HOLDOVER_MS) });
         }
-        bank.world.run_for(ms(19_900))?;
+        bank.world.run_for(ms(HOLDOVER_MS - 100))?;
         assert!(bank.tells_the_time(0)?, "{lag}");
         bank.world.run_for(ms(2_000))?;
         assert_eq!(bank.world.coverage()["turns with a refusing clock"], refusing, "{lag}");
@@ -267,18 +266,13 @@ fn masters_that_are_slow_to_reach_cause_no_refusal_while_the_last_agreement_serv
     Ok(())
 }
 
-/// Node 0's second vote needs a link that is late for as long as a detour takes to find.
 #[test]
-fn a_request_waits_for_the_second_vote_on_a_counter_that_has_jumped() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape::default(), WITHOUT)?;
+fn a_counter_that_has_jumped_serves_again_beside_a_late_link() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), None)?;
     let cut = Cut { from: vec![0], to: vec![1], delays: true };
     bank.world.inject(Fault::Cut { cut, length: ms(550) });
     bank.world.inject(Fault::Jump { node: 0, by: ms(40_000) });
     bank.world.run_for(ms(200))?;
-    if WITHOUT.is_none() {
-        assert!(!bank.tells_the_time(0)?, "it is in its pause");
-        bank.world.run_for(ms(400))?;
-    }
     assert!(bank.tells_the_time(0)?);
     bank.world.judge_timing()
 }
@@ -288,7 +282,7 @@ fn a_request_waits_for_the_second_vote_on_a_counter_that_has_jumped() -> Result<
 #[test]
 fn machines_that_missed_a_step_do_not_outvote_one_that_saw_it() {
     let rise = |away: Fault, after: Span| {
-        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
         for node in [4, 5] {
             bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
         }
@@ -313,7 +307,7 @@ fn machines_that_missed_a_step_do_not_outvote_one_that_saw_it() {
 #[test]
 fn a_node_that_was_outvoted_and_then_sees_the_step_is_not_outvoted_again() {
     let rise = |away: Fault| {
-        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
         for node in [4, 5] {
             bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
         }
@@ -343,7 +337,7 @@ fn a_node_that_was_outvoted_and_then_sees_the_step_is_not_outvoted_again() {
 #[test]
 fn a_newer_proof_prolongs_a_wait_cut_short_by_a_node_that_missed_the_step() -> Result<(), Violation>
 {
-    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
     for node in [4, 5] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
     }
@@ -363,7 +357,7 @@ fn a_newer_proof_prolongs_a_wait_cut_short_by_a_node_that_missed_the_step() -> R
 /// Node 3 is cut off while all sources step forward and then back. It sees its clock below node 2's proof.
 #[test]
 fn a_node_that_missed_the_proofs_of_a_higher_line_is_not_outvoted() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
     for node in [4, 5] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
     }
@@ -383,7 +377,7 @@ fn a_node_that_missed_the_proofs_of_a_higher_line_is_not_outvoted() -> Result<()
 
 /// Nodes 4 and 5 have long been down, and never meet the three that hold the replicas.
 fn with_two_blind_nodes() -> Result<Bank, Violation> {
-    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
     for node in [4, 5] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
     }
@@ -491,7 +485,7 @@ fn rise_after_a_brief_step_forward(
     [length, asked]: [Span; 2],
     phase: Span,
 ) -> Result<Option<Span>, Violation> {
-    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     bank.world.run_for(phase)?;
     for node in [3, 4] {
         bank.insist(node, &Request::Now)?;
@@ -512,7 +506,7 @@ fn rise_after_a_brief_step_forward(
 fn assert_order_after_a_brief_step_forward(by: Span, times: [Span; 2], phases: i64) {
     let rise = |phase| rise_after_a_brief_step_forward(by, times, ms(phase * 37)).unwrap();
     let rises: Vec<Span> = (0..phases).filter_map(rise).collect();
-    assert_eq!(rises.is_empty(), WITHOUT.is_none(), "whether three of five refuse the higher line");
+    assert_eq!(rises.len() as i64, phases, "node 0 has refused");
     assert!(rises.iter().all(|&it| it > Span::ZERO), "{rises:?}");
 }
 
@@ -558,7 +552,7 @@ fn a_sleeper_stamps_no_hasty_transfer_on_the_word_of_a_frozen_participant() -> R
 /// Nodes 3 and 4 have long been down. The newest proof that they hear is a second on its way.
 #[test]
 fn a_late_frame_is_not_taken_for_a_new_one() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Everything, length: ms(3_000) });
     }
@@ -581,17 +575,16 @@ fn a_late_frame_is_not_taken_for_a_new_one() -> Result<(), Violation> {
 /// Two nodes that were down know of no step. They stamp a read, which reaches the leader only when
 /// time has caught up.
 #[test]
-fn a_leader_moves_up_a_read_that_was_stamped_in_ignorance_of_a_step() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
+fn a_read_through_nodes_that_know_of_no_step_is_above_an_earlier_transfer() -> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(5_000) });
     }
     bank.world.run_for(ms(4_900))?;
     let paid = bank.insist(0, &bank.payment(1, 2))?;
-    bank.step_all_back(ms(1_000));
+    bank.step(ms(-1_000));
     bank.part(&[0, 1, 2], &[3, 4], ms(2_000));
     bank.world.run_for(ms(300))?;
     assert!(bank.insist(3, &read(1))? > paid);
-    assert_eq!(bank.world.coverage()["reads_moved_up"], u64::from(WITHOUT.is_some()));
     Ok(())
 }

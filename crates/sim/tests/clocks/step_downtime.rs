@@ -34,9 +34,8 @@ fn longest_wait(bank: &mut Bank, length: Span) -> Result<Span, Violation> {
     Ok(longest)
 }
 
-/// The first votes after it are dropped, since their senders' first frames on time are doubted.
 #[test]
-fn a_step_forward_costs_a_second() -> Result<(), Violation> {
+fn a_step_forward_costs_no_pause() -> Result<(), Violation> {
     for nodes in [3, 6] {
         let mut bank = Bank::open(Shape { nodes, groups: 12, ..Shape::default() }, None)?;
         let mut offset = Span::ZERO;
@@ -45,7 +44,7 @@ fn a_step_forward_costs_a_second() -> Result<(), Violation> {
             let fault = Box::new(Fault::StepSources { offset, within: Span::ZERO });
             bank.world.inject(Fault::Later { after: ms(200 + 13 * round), fault });
             let wait = longest_wait(&mut bank, ms(2_000))?;
-            assert!(wait <= ms(1_000), "{nodes} nodes waited {wait} for step {round}");
+            assert!(wait <= ms(100), "{nodes} nodes waited {wait} for step {round}");
             bank.world.run_for(ms(4_000))?;
         }
         bank.world.judge_timing()?;
@@ -53,10 +52,8 @@ fn a_step_forward_costs_a_second() -> Result<(), Violation> {
     Ok(())
 }
 
-/// With a retired node silent, no clock is a sponsor until other machines have agreed with its new time.
-/// So the pause includes their answers, and has no room for a question that is lost.
 #[test]
-fn a_step_forward_costs_a_second_although_the_clocks_wait_for_other_machines()
+fn a_step_forward_beside_a_silent_retired_node_stops_no_clock()
 -> Result<(), Violation> {
     let shape = Shape { regions: 3, stock_masters: true, wan_delay: ms(30), ..Shape::default() };
     let mut bank = Bank::open(shape, None)?;
@@ -102,16 +99,16 @@ fn tells_the_time_after_a_step_that_all_missed(has_retired: bool) -> Result<bool
 }
 
 #[test]
-fn a_step_that_all_missed_does_not_lengthen_the_next_pause() {
+fn a_step_that_all_missed_costs_no_pause_at_the_next() {
     for has_retired in [false, true] {
         assert_eq!(tells_the_time_after_a_step_that_all_missed(has_retired), Ok(true));
     }
 }
 
 #[test]
-fn a_step_under_stock_servers_holds_payments_for_at_most_a_second() {
+fn a_step_beside_a_dead_node_holds_payments_for_at_most_a_second() {
     let shape = Shape { regions: 3, nodes: 6, groups: 6, wan_delay: ms(30), ..Shape::default() };
-    let mut bank = Bank::open(Shape { stock_masters: true, ..shape }, None).unwrap();
+    let mut bank = Bank::open(shape, None).unwrap();
     bank.kill([5]);
     bank.world.run_for(ms(9_000)).unwrap();
     bank.step(ms(2_000));
@@ -119,7 +116,7 @@ fn a_step_under_stock_servers_holds_payments_for_at_most_a_second() {
     assert!(wait <= ms(1_000), "payments wait for over a second: {wait}");
 }
 
-/// Under stock servers, three active nodes are on two machines and a retired one still runs. The sources step four times.
+/// Three active nodes are on two machines and a retired one still runs. The sources step four times.
 #[test]
 fn a_retired_node_tells_the_time_soon_after_a_step() {
     let shape = Shape { nodes: 4, on_one_machine: 2, groups: 2, liars: 1, ..Shape::default() };
@@ -137,45 +134,29 @@ fn a_retired_node_tells_the_time_soon_after_a_step() {
     assert!(wait < ms(500), "the retired node tells the time late, by {wait}");
 }
 
-/// It leaves a doubt, as a restart does, so requests are slower for some seconds.
 #[test]
-fn a_step_that_hides_in_the_round_trip_between_regions_pauses_the_clocks_for_a_second() {
-    for (following_masters, step) in [(true, 20), (true, -20), (false, 20), (false, -20)] {
-        let shape = Shape { regions: 3, wan_delay: ms(40), following_masters, ..Shape::default() };
+fn a_step_that_hides_in_the_round_trip_between_regions_pauses_no_clock() {
+    for step in [20, -20] {
+        let shape = Shape { regions: 3, wan_delay: ms(40), ..Shape::default() };
         let mut bank = Bank::open(shape, None).unwrap();
         bank.world.run_for(ms(9_000)).unwrap();
         bank.step(ms(step));
-        let stepped = bank.world.now();
-        bank.world.run_for(ms(300)).unwrap();
-        assert!(!bank.tells_the_time(0).unwrap(), "the clock has not seen the step");
-        bank.insist(0, &Request::Now).unwrap();
-        let pause = bank.world.calls().last().unwrap().start - stepped;
-        assert!(pause <= ms(1_000), "a step of {step} ms paused the clock for {pause}");
+        for _ in 0..30 {
+            bank.world.run_for(ms(300)).unwrap();
+            assert!(bank.tells_the_time(0).unwrap(), "a step of {step} ms has paused the clock");
+        }
     }
 }
 
-/// Region 2 is silent, and one of its two nodes is retired. The others wait until its masters must have stepped too.
-fn serves_within_seven_seconds_beside_a_silent_region(following_masters: bool) -> bool {
-    let shape = Shape { regions: 3, nodes: 6, following_masters, ..Shape::default() };
+/// Region 2 is silent, and one of its two nodes is retired.
+#[test]
+fn a_step_beside_a_silent_region_with_a_retired_node_costs_no_pause() {
+    let shape = Shape { regions: 3, nodes: 6, ..Shape::default() };
     let mut bank = Bank::open(shape, None).unwrap();
     bank.world.inject(Fault::Retire { node: 5 });
     bank.world.run_for(ms(20_000)).unwrap();
     bank.kill([2, 5]);
     bank.step(ms(300));
     bank.world.run_for(ms(300)).unwrap();
-    bank.try_for(ms(6_700), 0, &Request::Now).unwrap().is_some()
-}
-
-#[test]
-fn a_step_beside_a_silent_region_with_a_retired_node_costs_seven_seconds() {
-    assert!(serves_within_seven_seconds_beside_a_silent_region(false));
-}
-
-#[test]
-#[should_panic(expected = "the pause is longer than promised")]
-fn known_bug_under_following_masters_a_step_beside_a_silent_region_costs_eight_seconds() {
-    assert!(
-        serves_within_seven_seconds_beside_a_silent_region(true),
-        "the pause is longer than promised"
-    );
+    assert!(bank.tells_the_time(0).unwrap());
 }

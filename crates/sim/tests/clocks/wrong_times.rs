@@ -118,8 +118,7 @@ fn clocks_that_hear_no_master_are_not_left_behind_by_steps_that_no_clock_sees() 
 
 /// The step hides in the round trip between regions.
 #[test]
-#[should_panic(expected = "time goes back")]
-fn known_bug_sources_that_stay_apart_for_long_misorder_the_regions() {
+fn sources_that_stay_apart_for_long_keep_the_regions_in_order() {
     let mut bank = Bank::open(Shape { regions: 3, nodes: 9, ..Shape::default() }, None).unwrap();
     bank.step_regions(&[0], ms(-20), Span::ZERO);
     bank.step_regions(&[1, 2], ms(-20), ms(15_000));
@@ -127,9 +126,8 @@ fn known_bug_sources_that_stay_apart_for_long_misorder_the_regions() {
 }
 
 #[test]
-#[should_panic(expected = "time goes back")]
-fn known_bug_two_old_disks_and_a_step_back_forget_a_time() {
-    let mut bank = Bank::open(Shape { stock_masters: true, ..Shape::default() }, None).unwrap();
+fn two_old_disks_and_a_step_back_forget_no_time() {
+    let mut bank = Bank::open(Shape::default(), None).unwrap();
     (0..2).for_each(|node| bank.world.inject(Fault::BackUp { node }));
     bank.end_processes([2]);
     bank.world.run_for(ms(15_000)).unwrap();
@@ -140,15 +138,16 @@ fn known_bug_two_old_disks_and_a_step_back_forget_a_time() {
     (0..2).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::SinceBackup }));
     bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
     let told = bank.try_for(ms(20_000), 2, &Request::Now).unwrap();
-    assert!(told.is_none_or(|it| it > said), "time goes back");
+    assert!(told > Some(said), "time goes back");
 }
 
+/// They take it for a step, and absorb it by 100 ppm.
 #[test]
 #[should_panic(expected = "the interval misses true time")]
 fn known_bug_masters_that_follow_one_wrong_source_give_a_wrong_time() {
     let mut bank = Bank::open(Shape::default(), None).unwrap();
     bank.step(ms(1_000));
-    bank.world.run_for(ms(10_000)).unwrap();
+    bank.world.run_for(ms(100_000)).unwrap();
     if let Reply::Now(told) = bank.ask(0, Request::Now).unwrap() {
         assert!(told.earliest <= bank.world.now(), "the interval misses true time");
     }
@@ -158,7 +157,7 @@ fn known_bug_masters_that_follow_one_wrong_source_give_a_wrong_time() {
 #[test]
 #[should_panic(expected = "time goes back")]
 fn known_bug_regions_whose_servers_smear_a_leap_second_differently_are_misordered() {
-    let shape = Shape { regions: 3, nodes: 9, stock_masters: true, ..Shape::default() };
+    let shape = Shape { regions: 3, nodes: 9, ..Shape::default() };
     let mut bank = Bank::open(shape, None).unwrap();
     for stair in 1..=240 {
         bank.step_regions(&[0], Span::from_micros(-35) * stair, ms(250) * stair);

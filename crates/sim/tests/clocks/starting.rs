@@ -1,4 +1,4 @@
-//! A clock that has started or stepped serves only once other machines bear it out.
+//! Nodes that start, wake or save nothing around a step serve at once, and in order.
 
 use meridian_model::*;
 use meridian_sim::{Cut, Fault, Loss, Shape, Violation, play_the_operator};
@@ -26,7 +26,7 @@ fn what_two_sleepers_say_on_waking_is_below_every_later_answer() -> Result<(), V
     let said = bank.insist(4, &Request::Now)?;
     let told = bank.insist(1, &Request::Now)?;
     assert!(told > said, "{} below", said - told);
-    // The step has made every replica recover, and beside a lost disk that takes an operator's command.
+    // Beside a lost disk, the replicas may need an operator's command.
     for _ in 0..10 {
         bank.world.run_for(ms(1_000))?;
         play_the_operator(&mut bank.world, &|_, _| false);
@@ -64,7 +64,7 @@ fn a_now_that_sleeps_at_the_gate_is_below_every_later_answer() -> Result<(), Vio
 #[test]
 fn two_nodes_that_sleep_through_a_step_forward_confirm_nothing_below_the_new_line()
 -> Result<(), Violation> {
-    for (sleep, is_served_meanwhile) in [(ms(3_000), false), (ms(60_000), true)] {
+    for sleep in [ms(3_000), ms(60_000)] {
         let mut bank = six_nodes()?;
         bank.part(&[0, 1, 2, 3], &[4, 5], sleep + ms(2_000));
         for node in [4, 5] {
@@ -78,7 +78,7 @@ fn two_nodes_that_sleep_through_a_step_forward_confirm_nothing_below_the_new_lin
         bank.world.run_for(wakes - bank.world.now())?;
         let second = bank.insist(4, &bank.payment_in(4))?;
         assert!(Some(second) > first, "{} below", first.unwrap() - second);
-        assert!(first.is_none() || is_served_meanwhile, "the sleepers' clocks still serve");
+        assert!(first.is_some(), "the others wait for the sleepers");
         assert!(bank.insist(0, &bank.payment_in(0))? > second);
         bank.world.judge_timing()?;
     }
@@ -106,10 +106,7 @@ fn a_restart_after_a_brief_step_forward_confirms_no_transfer_below_an_earlier_on
         }
         bank.world.run_for(ms(2))?;
         let payment = bank.payment_in(4);
-        let early = bank.try_for(ms(5_000), 4, &payment)?;
-        assert_eq!(early.map(|it| it - said), None, "phase {phase}: two nodes confirmed it");
-        bank.world.inject(Fault::Mend);
-        assert!(bank.insist(4, &payment)? > said, "phase {phase}");
+        assert!(bank.insist_across_cut(4, &payment)? > said, "phase {phase}");
     }
     Ok(())
 }
@@ -126,11 +123,11 @@ fn a_replica_that_missed_a_step_serves_no_stale_strong_read() -> Result<(), Viol
         }
         bank.world.run_for(ms(4_900))?;
         let paid = bank.insist(1, &bank.payment(1, 2))?;
-        bank.step_all_back(ms(4_000));
+        bank.step(ms(-4_000));
         bank.part(&[1, 2, 4], &[3], ms(10_000));
         bank.part(&[1, 2, 4], &[0], ms(5_500));
         bank.world.run_for(ms(300))?;
-        assert_eq!(bank.try_for(ms(2_000), 3, &Request::Now)?, None, "two nodes told the time");
+        assert!(bank.last_time_told(3, ms(2_000))? > Some(paid));
         let cut = Cut { from: vec![3], to: vec![0], delays: true };
         bank.world.inject(Fault::Cut { cut, length: late });
         assert!(bank.insist(3, &read(1))? > paid);
@@ -166,8 +163,8 @@ fn a_step_that_hides_in_the_round_trip_between_regions_is_waited_out() -> Result
 
 /// The disks of some nodes hang for 8 s. Then all nodes stop, time steps back, and those start first.
 #[test]
-fn nodes_whose_disks_hung_do_not_pass_for_nodes_that_remember() -> Result<(), Violation> {
-    for (nodes, is_served) in [(5, true), (3, false)] {
+fn nodes_whose_disks_hung_forget_no_time() -> Result<(), Violation> {
+    for nodes in [5, 3] {
         let shape = Shape { nodes, replicas: nodes.into(), groups: 1, ..Shape::default() };
         let mut bank = Bank::open(shape, None)?;
         for node in [1, 2] {
@@ -185,15 +182,15 @@ fn nodes_whose_disks_hung_do_not_pass_for_nodes_that_remember() -> Result<(), Vi
         bank.world.run_for(ms(1_001))?;
         let told = bank.insist(1, &Request::Now)?;
         assert!(told > said, "{nodes} nodes: {} below", said - told);
-        assert_eq!(last.is_some(), is_served, "{nodes} nodes");
+        assert!(last.is_some(), "{nodes} nodes");
     }
     Ok(())
 }
 
-/// Nodes 0 and 1 serve a higher line that node 2 never sees. Node 0 then dies for good, the processes of
+/// Nodes 0 and 1 serve through a step forward while node 2 is down. Node 0 then dies for good, the processes of
 /// the others restart, and the sources step back.
 #[test]
-fn a_higher_line_is_on_two_disks_before_it_is_served() -> Result<(), Violation> {
+fn a_step_forward_that_one_node_never_saw_lets_no_time_go_back() -> Result<(), Violation> {
     for phase in 0..10 {
         let mut bank = Bank::open(Shape::default(), None)?;
         bank.world.run_for(ms(phase * 23))?;
@@ -211,7 +208,7 @@ fn a_higher_line_is_on_two_disks_before_it_is_served() -> Result<(), Violation> 
     Ok(())
 }
 
-/// Nodes 3 and 4 are cut off while all sources step forward and back. They restart in their pause.
+/// Nodes 3 and 4 are cut off while all sources step forward and back. They restart just afterwards.
 #[test]
 fn a_restart_does_not_make_a_node_forget_a_higher_line() -> Result<(), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
@@ -231,9 +228,8 @@ fn a_restart_does_not_make_a_node_forget_a_higher_line() -> Result<(), Violation
     Ok(())
 }
 
-/// With a region lost, a step or a restart of all costs the holdover. Only a reboot needs an operator.
 #[test]
-fn a_majority_of_every_group_serves_once_the_missing_clocks_must_have_stopped()
+fn with_a_regions_nodes_lost_neither_a_step_nor_a_restart_stops_the_clocks()
 -> Result<(), Violation> {
     for fault in ["step", "restart", "reboot"] {
         let mut bank = Bank::open(Shape { regions: 3, nodes: 6, ..Shape::default() }, None)?;
@@ -243,7 +239,6 @@ fn a_majority_of_every_group_serves_once_the_missing_clocks_must_have_stopped()
         let [lost, left] =
             [lost, left].map(|all| Vec::<NodeId>::from_iter(all.iter().map(|it| it.0)));
         bank.kill(lost.clone());
-        let end = bank.world.now() + ms(55_200);
         match fault {
             "step" => bank.step(ms(-2_000)),
             "restart" => bank.restart_processes(left.clone())?,
@@ -253,49 +248,35 @@ fn a_majority_of_every_group_serves_once_the_missing_clocks_must_have_stopped()
             }
         }
         bank.world.run_for(ms(200))?;
-        assert_eq!(bank.try_for(end - bank.world.now(), left[0], &Request::Now)?, None);
-        let waits_for = bank.world.lanes_of(left[0]).next().unwrap().clock_waits_for;
-        assert_eq!(waits_for, Some(lost));
-        assert!(bank.try_for(ms(5_000), left[0], &Request::Now)? > Some(said), "{fault}");
+        bank.assert_goes_on(left[0], Some(said));
     }
     Ok(())
 }
 
 /// Two of five nodes are gone, and with them the majority of the one group.
 #[test]
-fn with_no_majority_a_step_waits_until_the_missing_nodes_are_retired_and_written_off()
+fn with_no_majority_a_step_stops_no_clock()
 -> Result<(), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
     let said = bank.insist(0, &Request::Now)?;
     bank.kill([0, 1]);
     bank.step(ms(1_000));
-    bank.world.run_for(ms(120_000))?;
-    let refusal = Refusal::Clock(meridian_time::ClockRefusal::NotJoined);
-    assert_eq!(bank.ask(3, Request::Now)?, Reply::Failed(refusal.into()));
-    bank.world.inject(Fault::Retire { node: 0 });
-    assert_eq!(bank.try_for(ms(3_000), 3, &Request::Now)?, None);
-    (2..5).for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: vec![0] }));
-    assert!(bank.try_for(ms(3_000), 3, &Request::Now)? > Some(said));
+    bank.assert_goes_on(3, Some(said));
     Ok(())
 }
 
 #[test]
-fn a_write_off_of_two_of_four_machines_ends_the_wait_of_the_clocks() -> Result<(), Violation> {
-    for stock_masters in [false, true] {
-        let mut bank = Bank::open(Shape { nodes: 4, stock_masters, ..Shape::default() }, None)?;
-        let said = bank.insist(0, &Request::Now)?;
-        bank.kill([2, 3]);
-        bank.restart([1])?;
-        assert_eq!(bank.try_for(ms(60_000), 0, &Request::Now)?, None);
-        (0..2).for_each(|node| bank.world.inject(Fault::ClockCommand { node, lost: vec![2, 3] }));
-        assert!(bank.try_for(ms(3_000), 0, &Request::Now)? > Some(said), "{stock_masters}");
-        bank.world.run_for(ms(30_000))?;
-        assert!(bank.tells_the_time(1)?);
-    }
+fn a_reboot_beside_two_dead_machines_of_four_stops_no_clock() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape { nodes: 4, ..Shape::default() }, None)?;
+    let said = bank.insist(0, &Request::Now)?;
+    bank.kill([2, 3]);
+    bank.restart([1])?;
+    bank.assert_goes_on(0, Some(said));
+    bank.world.run_for(ms(30_000))?;
+    assert!(bank.tells_the_time(1)?);
     Ok(())
 }
 
-/// Only a few nodes ask all the others, and the rest join by those.
 #[test]
 fn a_large_cluster_serves_again_soon_after_a_step() -> Result<(), Violation> {
     let shape = Shape { nodes: 80, groups: 1, real_store: false, ..Shape::default() };
@@ -328,10 +309,9 @@ fn retired_nodes_that_nobody_waits_for_do_not_serve_the_old_line() -> Result<(),
     Ok(())
 }
 
-/// Node 0 alone still serves, and the other machines make proofs of its readings. They have lost their disks, so they wait
-/// for node 1. That is on node 0's machine, and so gets no vote.
+/// Node 0 alone still serves, and the other machines have lost their disks. Node 1 is on node 0's machine.
 #[test]
-fn a_node_that_gets_no_vote_is_not_kept_below_its_min_timestamp_by_rising_proofs()
+fn an_empty_node_serves_beside_two_other_empty_ones()
 -> Result<(), Violation> {
     let mut bank = Bank::open(Shape { nodes: 4, on_one_machine: 2, ..Shape::default() }, None)?;
     let said = bank.insist(0, &Request::Now)?;
