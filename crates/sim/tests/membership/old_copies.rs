@@ -1,6 +1,6 @@
 //! Copies of a replica that its group has left behind come to life again, and find each other.
 
-use meridian_engine::{Safeguard, SavedTimeTrust};
+use meridian_engine::Safeguard;
 use meridian_model::NodeId;
 use meridian_sim::{Check, Cut, Fault, Loss, Options};
 use meridian_time::Span;
@@ -141,10 +141,6 @@ fn a_frozen_node_wakes_beside_its_twin(options: Options) -> Ending {
 fn wake_beside_the_twin(mut story: Story) -> Ending {
     let [leader, frozen, other] = story.nodes();
     assert!(story.wait_until(secs(30), |it| it.world.unsettled().is_none())?);
-    // Its clock must have joined, to witness the transfer. Beside a missing node that would take 1.4 s more.
-    assert!(story.wait_until(secs(1), |it| {
-        it.world.lanes_of(frozen).all(|it| it.memory == SavedTimeTrust::Sound)
-    })?);
 
     // Only the leader and the twin have this transfer, and both then fall silent.
     story.part(&[other], &[leader, frozen]);

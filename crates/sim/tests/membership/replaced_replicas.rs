@@ -663,21 +663,13 @@ fn a_release_ends_the_wait_for_a_node_that_is_not_listed() -> Ending {
     listed[..4].iter().for_each(|&node| story.start(node));
     hold(&mut story, &voters, absent)?;
     voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-    // The clocks still wait for two missing machines.
-    assert!(story.wait_until(secs(5), |it| it.replica(voters[1]).unwrap().leader.is_some())?);
-    for &node in &listed[..4] {
-        // The release speaks for the disk of the spare too. The clocks also need the two written off.
-        story.then(Fault::ClockCommand { node, lost: vec![] });
-        story.then(Fault::ClockCommand { node, lost: vec![listed[4], absent] });
-    }
-    // With two machines missing, a quorum of clocks must first outlast any time that those could tell.
-    assert!(story.wait_until(secs(65), |it| it.world.leader_of(0).is_some())?);
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     assert!(story.pay_from(voters[0], (2, 3), secs(1))?);
     [listed[4], absent].into_iter().for_each(|node| story.start(node));
     story.end(&[])
 }
 
-/// Under stock servers one silent node is enough for that wait, and too few to stop the clocks.
+/// Under stock servers one silent node is enough for that wait.
 #[test]
 fn a_release_soon_ends_the_wait_for_one_node_that_is_not_listed() -> Ending {
     for stock_masters in [false, true] {
@@ -691,7 +683,6 @@ fn a_release_soon_ends_the_wait_for_one_node_that_is_not_listed() -> Ending {
         if stock_masters {
             hold(&mut story, &voters, absent)?;
             voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-            listed.iter().for_each(|&node| story.then(Fault::ClockCommand { node, lost: vec![] }));
         }
         assert!(
             story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?,
