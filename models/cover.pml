@@ -1,90 +1,103 @@
 /*
- * Order across steps of the sources that no clock sees: see clock/src/client/cover.rs.
- * What must hold: no clock's `latest` is below another's `earliest`.
+ * Order between nodes whose quorums share no honest master: see clock/src/master/source.rs and `cover` in clock/src/client/mod.rs.
+ * They are in two regions, or liars fill both quorums. What must hold: no node's `latest` is below another's `earliest`.
  *
- * Clocks 0 and 1 share a region's sources, and clock 2 has another's. Times are offsets from a perfect clock.
- * The sources step freely, but are together for a tick after at most APART ticks apart. Each tick a clock
- * gets an agreement that holds its sources' line, and its counter drifts by up to 1. Only upper ends are
- * kept for the first region and lower ends for the second, since the other half is the mirror image.
+ * So one honest master bounds each node. Their sources take the same steps, up to APART ticks apart. A master may
+ * see a step and book it, a little off, or miss it and slew after it. Its counter drifts by up to 1 a tick.
+ * A node keeps nothing across a restart, and may go by any one answer, new or of any age. For one that is over a tick old
+ * it adds a doubt. The model keeps the worst.
  *
- * With LEADS they need never be together, but the other region takes each step APART ticks after that one.
- * Clock 0 may begin a new run at any tick, which empties its cover. It then joins by clock 1.
+ * Times are distances from a perfect clock. A tick is 2.5 s, and a unit 0.5 ms. Master 1's are negated, so that
+ * both keep upper ends only. With MIXED, node 0 has a strong quorum. It then leaves a margin of the cover
+ * out, which is all of that under honest sources, and the other node adds that margin to its own.
  *
- * Left out: clocks that do not hear their masters, and the pause and the minimum timestamp, which are in step.pml.
+ * Left out: the giving back of offsets, and masters that restart or lose their sources.
  */
 #define APART 2
+#define SLEW 2
+#define STEP 12
+#define STEPS 2
+#ifndef LEADS
+#define LEADS 0
+#endif
+
 #ifdef FORGETS_EARLY
-#define KEPT APART
+#define KEPT 1
 #else
 #define KEPT (APART + 1)
 #endif
-#ifdef NOT_AGED
-#define AGING 0
+/* What is left of a node's ageing when its own counter is as slow as it may be. */
+#define AGING (SLEW + 1)
+#ifdef NO_DOUBT
+#define DOUBT 0
 #else
-#define AGING 1
+#define DOUBT (2 * STEP)
 #endif
-#define STEP 6
-#define NONE -99
+#define MARGIN 6
 
 #define max(a, b) ((a) > (b) -> (a) : (b))
+#define min(a, b) ((a) < (b) -> (a) : (b))
 
-/* The second region's line and clock 2's ends are negated, so that all three clocks keep the highest. */
-short line[2], between, ends[3 * KEPT], doubt;
-byte apart, run_age;
-bool is_fast[3], begins_run;
-hidden short i, drift, end[3];
+/* Its source plus its offset, its source plus the highest offset that the other may have, and its clock. */
+short aim[2], across[2], clock[2];
+short recent[2 * KEPT];
+/* The upper end by the newest answer, and the lowest by any older one. */
+short held[2] = 99, deaf[2] = 99;
+/* The steps on their way to the second source, newest first. */
+short late[APART], step[2], error[2];
+byte steps;
+bool is_seen[2], is_fast[2];
+hidden short i, drift, end;
 
-inline choose(it) { if :: it = true :: skip fi }
-
-inline tick(n, source) {
-    drift = (is_fast[n] -> 1 : -1); is_fast[n] = false;
-    i = KEPT - 1;
-    do
-    :: i > 0 ->
-        ends[n * KEPT + i] = (ends[n * KEPT + i - 1] == NONE -> NONE : ends[n * KEPT + i - 1] + drift + AGING);
-        i--
-    :: else -> break
-    od;
-    ends[n * KEPT] = source
+inline choose(n) {
+    if :: is_fast[n] = true :: skip fi;
+    if
+    :: step[n] != 0 -> is_seen[n] = true; if :: error[n] = -1 :: error[n] = 1 fi
+    :: skip
+    fi
 }
 
-inline read(n) {
-    end[n] = ends[n * KEPT];
-#ifndef NO_COVER
-    for (i : 1 .. KEPT - 1) { end[n] = max(end[n], ends[n * KEPT + i]) }
+inline tick(n) {
+    drift = (is_fast[n] -> 1 : -1);
+    clock[n] = clock[n] + drift + max(-SLEW, min(SLEW, aim[n] - clock[n] - drift));
+    aim[n] = aim[n] + (is_seen[n] -> error[n] : step[n]);
+#ifdef TRUSTS_ITS_OFFSET
+    across[n] = aim[n];
+#else
+    across[n] = across[n] + (is_seen[n] -> max(step[n], error[n] + 1) : step[n]);
 #endif
+    for (i : 1 .. KEPT - 1) { recent[n * KEPT + KEPT - i] = recent[n * KEPT + KEPT - i - 1] + drift + 1 };
+#ifdef KEEPS_ONLY_ITS_OWN_LINE
+    recent[n * KEPT] = aim[n];
+#else
+    recent[n * KEPT] = across[n];
+#endif
+
+    end = recent[n * KEPT];
+    for (i : 1 .. KEPT - 1) { end = max(end, recent[n * KEPT + i]) };
+#if defined(MIXED) && defined(STRONG_HAS_NO_PAST)
+    end = (n == 0 -> across[n] : end + MARGIN);
+#elif defined(MIXED) && defined(NO_MARGIN)
+    end = (n == 0 -> end - MARGIN : end);
+#elif defined(MIXED)
+    end = (n == 0 -> end - MARGIN : end + MARGIN);
+#endif
+    end = max(end, max(across[n], clock[n]));
+    deaf[n] = min(deaf[n], held[n] + DOUBT) + AGING; held[n] = end;
+    is_fast[n] = false; is_seen[n] = false; error[n] = 0; step[n] = 0
 }
 
 active proctype world() {
     do
     :: atomic {
-#ifdef LEADS
-        line[1 - LEADS] = -between; between = line[LEADS];
-        if :: line[LEADS] = -STEP :: line[LEADS] = 0 :: line[LEADS] = STEP fi;
-#else
-        if :: line[0] = -STEP :: line[0] = 0 :: line[0] = STEP fi;
+        step[1 - LEADS] = -late[APART - 1]; late[1] = late[0];
         if
-        :: line[1] = -line[0]; apart = 0
-        :: apart < APART -> apart++; if :: line[1] = -STEP :: line[1] = 0 :: line[1] = STEP fi
+        :: steps < STEPS -> steps++; if :: late[0] = STEP :: late[0] = -STEP fi
+        :: late[0] = 0
         fi;
-#endif
-        choose(is_fast[0]); choose(is_fast[1]); choose(is_fast[2]); choose(begins_run);
-        d_step {
-            tick(0, line[0]); tick(1, line[0]); tick(2, line[1]);
-            read(1); read(2);
-            if
-            :: begins_run ->
-                for (i : 1 .. KEPT - 1) { ends[i] = NONE };
-#ifndef QUICK_ANSWER_LEAVES_NO_DOUBT
-                doubt = max(0, end[1] - ends[0]);
-#endif
-                run_age = 0; begins_run = false
-            :: else -> run_age = (run_age < APART -> run_age + 1 : APART)
-            fi;
-            doubt = (run_age == APART -> 0 : doubt);
-            read(0);
-            assert(end[0] + doubt >= -end[2] && end[1] >= -end[2])
-        }
+        step[LEADS] = late[0];
+        choose(0); choose(1);
+        d_step { tick(0); tick(1); assert(min(held[0], deaf[0]) >= -min(held[1], deaf[1])) }
     }
     od
 }

@@ -9,7 +9,7 @@ use meridian_model::{
     Invalid, Kind, Leg, Page, Position, ReadAt, Reply, Request, Rows, Scan, StatementLine, Terms,
     Total, Transfer, Verdict, WalletBalance, WalletId, WalletPosting, WalletStatus,
 };
-use meridian_time::{ERROR_BOUND_MAX, Span, Timestamp};
+use meridian_time::{ERROR_BOUND_MAX, Interval, Span, Timestamp};
 
 use super::ledger::{Ledger, Wallet};
 use super::{Check, Judgement, Violation, require};
@@ -52,10 +52,8 @@ impl<'a> FirstSent<'a> {
     }
 }
 
-/// Once all sources have stepped every clock is wrong, which excuses all checks against true time.
-/// But still no fresh timestamp may be below one whose reply came before its request.
+/// P2 itself, which does not depend on what true time is: no fresh timestamp is below one whose reply came before its request.
 fn check_order(world: &World, first_sent: &FirstSent) -> Judgement {
-    let Some(stepped) = world.stepped else { return Ok(()) };
     let fresh = world.calls().iter().filter_map(|call| {
         let (start, &(end, ref reply)) = (first_sent.get(call), call.end.as_ref()?);
         let timestamp = match (&call.request, reply) {
@@ -68,13 +66,22 @@ fn check_order(world: &World, first_sent: &FirstSent) -> Judgement {
             | (_, Reply::Settled { timestamp, .. }) => *timestamp,
             _ => return None,
         };
-        let is_owed = world.one_clock_at_most_was_wrong(start, end.min(stepped - Span::NANOSECOND));
+        let is_owed = world.one_clock_at_most_was_wrong(start, end);
         is_owed.then_some((start, end, timestamp, call))
     });
-    let fresh: Vec<_> = fresh.collect();
-    for &(start, _, timestamp, call) in fresh.iter().filter(|it| it.1 >= stepped) {
-        let earlier = fresh.iter().find(|it| it.1 < start && it.2 > timestamp);
-        if let Some(&(.., said, earlier)) = earlier {
+    let mut fresh: Vec<_> = fresh.collect();
+    fresh.sort_by_key(|it| it.1);
+    // For each reply, the highest timestamp of all replies up to it.
+    let mut highest = Vec::from_iter(fresh.iter().map(|it| (it.2, it.3)));
+    for place in 1..highest.len() {
+        if highest[place - 1].0 > highest[place].0 {
+            highest[place] = highest[place - 1];
+        }
+    }
+    for &(start, _, timestamp, call) in &fresh {
+        if let Some(&(said, earlier)) = highest[..fresh.partition_point(|it| it.1 < start)].last()
+            && said > timestamp
+        {
             let what = format!("{call:?} is {} below the earlier {earlier:?}", said - timestamp);
             return Err(Violation { check: Check::Ordered, what });
         }
@@ -94,21 +101,22 @@ pub fn check_timing(world: &World) -> Judgement {
     };
     each_reply(world, |call, end, reply| {
         let any = Timestamp::ZERO;
+        let Interval { earliest: start, latest: true_end } = world.true_time.between(call.start, end);
         let (least, timestamp, wait) = match (&call.request, reply) {
             (Request::Now, Reply::Now(now)) => {
                 require!(now.earliest <= now.latest, Ordered, "the interval is empty");
                 // Its lower end is a witness's, as old as its message. The upper is the node's own.
-                let honest = call.start <= now.latest && now.latest <= end + ERROR_BOUND_MAX * 2;
+                let honest = start <= now.latest && now.latest <= true_end + ERROR_BOUND_MAX * 2;
                 require!(honest || call.by_wrong_clock, Honest, "its upper end is wrong");
-                (call.start, now.earliest, Span::ZERO)
+                (start, now.earliest, Span::ZERO)
             }
             (Request::Transfer(_), Reply::Transfer(outcome)) => {
-                (first_sent.get(call), outcome.timestamp, wait)
+                (world.true_time.between(first_sent.get(call), end).earliest, outcome.timestamp, wait)
             }
             (Request::Balances { at, .. }, &Reply::Balances { timestamp, .. }) => match *at {
-                ReadAt::Strong | ReadAt::Leased => (call.start, timestamp, wait),
+                ReadAt::Strong | ReadAt::Leased => (start, timestamp, wait),
                 // How old is too old is judged by one clock: being stale breaks no promise.
-                ReadAt::Stale(age) if !call.by_wrong_clock => (call.start - age, timestamp, wait),
+                ReadAt::Stale(age) if !call.by_wrong_clock => (start - age, timestamp, wait),
                 _ => (any, timestamp, wait),
             },
             (
@@ -117,16 +125,16 @@ pub fn check_timing(world: &World) -> Judgement {
             ) => (any, found.1.timestamp, wait),
             // It must reach any deadline that has passed. It shows nothing, so it need not have passed itself.
             (_, &Reply::Find { timestamp, found: Found::Nothing }) => {
-                (call.start, timestamp.min(end), Span::ZERO)
+                (start, timestamp.min(true_end), Span::ZERO)
             }
-            (_, &Reply::Settled { timestamp, .. }) => (call.start, timestamp, wait),
+            (_, &Reply::Settled { timestamp, .. }) => (start, timestamp, wait),
             (_, Reply::Opened { timestamp, .. }) => (any, *timestamp, wait),
             (Request::Scan { at, .. }, Reply::Page(_))
             | (Request::Wallets { at, .. }, Reply::Wallets(_)) => (any, *at, wait),
             _ => return Ok(()),
         };
         let is_owed = |since| world.one_clock_at_most_was_wrong(since, end);
-        let (low, early) = (least - timestamp, timestamp + wait - end);
+        let (low, early) = (least - timestamp, timestamp + wait - true_end);
         let holds = low <= Span::ZERO || !is_owed(first_sent.get(call));
         require!(holds, Ordered, "the timestamp is {low} too low");
         let holds = early <= Span::ZERO || !is_owed(call.start);
@@ -239,7 +247,7 @@ impl Judge<'_> {
                 let same = decision.transfer.is_same_request(transfer);
                 let due = if same { Reply::Transfer(decision.outcome) } else { Reply::Conflict };
                 require!(*reply == due, Once, "the ledger has {decision:?}");
-                let has_passed = decision.outcome.timestamp <= end;
+                let has_passed = decision.outcome.timestamp <= self.during(call).latest;
                 require!(has_passed || two_were_wrong, Ordered, "too early for {decision:?}");
             }
             (Request::Lookup(identity), Reply::Lookup(Found::Final(found)))
@@ -306,6 +314,11 @@ impl Judge<'_> {
         Ok(())
     }
 
+    /// The true times of its start and its end.
+    fn during(&self, call: &Call) -> Interval {
+        self.world.true_time.between(call.start, call.end.as_ref().map_or(Timestamp::MAX, |it| it.0))
+    }
+
     fn open_at(&self, wallet: WalletId, at: Timestamp) -> Option<&Wallet> {
         self.ledger.wallets.get(&wallet).filter(|it| it.account.opened_at <= at)
     }
@@ -327,7 +340,7 @@ impl Judge<'_> {
                 | Request::Wallets { at, .. } => self.open_at(wallet, at).is_none(),
                 _ if two_were_wrong => true,
                 Request::Balances { at: ReadAt::Stale(_), .. } => {
-                    call.by_wrong_clock || self.open_at(wallet, call.start).is_none()
+                    call.by_wrong_clock || self.open_at(wallet, self.during(call).earliest).is_none()
                 }
                 _ => self.opened.get(&wallet).is_none_or(|&opened| opened >= call.start),
             },
@@ -345,8 +358,8 @@ impl Judge<'_> {
             }
             // It names no timestamp. The leader's own may be a little ahead of the reply.
             (Invalid::Overflow { wallet }, Request::Transfer(transfer)) => {
-                let (from, until) = match call.end {
-                    Some((end, _)) if !two_were_wrong => (call.start, end + LOGGED_AHEAD_MAX),
+                let (from, until) = match self.during(call) {
+                    it if !two_were_wrong => (it.earliest, it.latest + LOGGED_AHEAD_MAX),
                     _ => (Timestamp::ZERO, Timestamp::MAX),
                 };
                 let most = self.ledger.wallets.get(&wallet).map(|it| it.most_between(from, until));
@@ -354,7 +367,7 @@ impl Judge<'_> {
                 most.zip(leg).is_some_and(|(most, leg)| most.checked_add(leg.change).is_none())
             }
             (Invalid::FutureTimestamp { timestamp }, _) => {
-                timestamp > call.start || call.by_wrong_clock || two_were_wrong
+                timestamp > self.during(call).earliest || call.by_wrong_clock || two_were_wrong
             }
             _ => false,
         }

@@ -72,7 +72,7 @@ impl Consumer {
             (Endpoint { node, lane }, Feed::new(self.rest, world.shape.groups, self.page_rows))
         });
         self.due = world.now() + self.dice.scaled(millis(700), secs(6));
-        let pages = feed.begin_round(world.now() - self.dice.scaled(micros(1), millis(50)));
+        let pages = feed.begin_round(world.true_now() - self.dice.scaled(micros(1), millis(50)));
         let request =
             |(group, scan)| Request::Scan { group, at: feed.at(), scan, limit: self.page_rows };
         match pages.into_iter().map(|page| world.ask(*to, request(page))).collect() {

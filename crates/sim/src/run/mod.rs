@@ -242,8 +242,8 @@ impl Run {
         if let Some(dice) = self.lasting.take() {
             self.outlast_a_fault(dice)?;
         }
-        self.insist_on(self.workload.closing(self.world.now()));
-        self.clients.consumer.iter_mut().for_each(|it| it.read_until(self.world.now()));
+        self.insist_on(self.workload.closing(self.world.true_now()));
+        self.clients.consumer.iter_mut().for_each(|it| it.read_until(self.world.true_now()));
         self.calm(self.world.now(), true)?;
         self.world.judge_with(self.clients.consumer.as_ref().map(|it| &it.consumed))?;
         oracle::second_opinion(&self.world, self.workload.setup.clone())
@@ -334,7 +334,7 @@ impl Run {
         let spread = self.dice.scaled(micros(200), millis(300));
         for _ in 0..self.dice.pick(&[1, 3, 6, 16]) {
             let at = from + self.dice.up_to(spread);
-            self.clients.submit(at, self.workload.next(at), node, false);
+            self.clients.submit(at, self.workload.next(self.world.true_time.at(at)), node, false);
         }
         spread
     }
