@@ -142,13 +142,13 @@ const _: () =
 const _: () = assert!(LEADER_STICKINESS.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos());
 
 /// A lane refuses while its clock's cover is wider.
-pub const COVER_MAX: Span = ms(90);
+pub const COVER_MAX: Span = ms(110);
 /// How far one wrong clock can put a stamp ahead of true time: its cover must touch a right one.
 pub const WITNESSED_AHEAD_MAX: Span = Span::from_nanos(2 * COVER_MAX.as_nanos());
 /// The most that a busy front adds to that.
 pub const ADVANCE_MAX: Span = ms(30);
 /// No front's stamp is further ahead of true time. A hasty participant's own may be by 5 ms more.
-pub const STAMP_AHEAD_MAX: Span = ms(210);
+pub const STAMP_AHEAD_MAX: Span = ms(250);
 const _: () =
     assert!(WITNESSED_AHEAD_MAX.as_nanos() + ADVANCE_MAX.as_nanos() <= STAMP_AHEAD_MAX.as_nanos());
 

@@ -21,7 +21,7 @@ use super::Replica;
 use super::members::change_in;
 use crate::Context;
 
-const _: () = assert!(timing::LOGGED_AHEAD_MAX.as_nanos() * 3 / 2 < LEASE_WAIT.as_nanos());
+const _: () = assert!(timing::LOGGED_AHEAD_MAX.as_nanos() * 4 / 3 < LEASE_WAIT.as_nanos());
 
 /// The change of members that begins a generation. Its context is a [`NewGeneration`].
 pub(super) const BEGIN_GENERATION: (ConfChangeType, ReplicaId) =

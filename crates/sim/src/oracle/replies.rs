@@ -101,7 +101,8 @@ pub fn check_timing(world: &World) -> Judgement {
     };
     each_reply(world, |call, end, reply| {
         let any = Timestamp::ZERO;
-        let Interval { earliest: start, latest: true_end } = world.true_time.between(call.start, end);
+        let Interval { earliest: start, latest: true_end } =
+            world.true_time.between(call.start, end);
         let (least, timestamp, wait) = match (&call.request, reply) {
             (Request::Now, Reply::Now(now)) => {
                 require!(now.earliest <= now.latest, Ordered, "the interval is empty");
@@ -110,9 +111,11 @@ pub fn check_timing(world: &World) -> Judgement {
                 require!(honest || call.by_wrong_clock, Honest, "its upper end is wrong");
                 (start, now.earliest, Span::ZERO)
             }
-            (Request::Transfer(_), Reply::Transfer(outcome)) => {
-                (world.true_time.between(first_sent.get(call), end).earliest, outcome.timestamp, wait)
-            }
+            (Request::Transfer(_), Reply::Transfer(outcome)) => (
+                world.true_time.between(first_sent.get(call), end).earliest,
+                outcome.timestamp,
+                wait,
+            ),
             (Request::Balances { at, .. }, &Reply::Balances { timestamp, .. }) => match *at {
                 ReadAt::Strong | ReadAt::Leased => (start, timestamp, wait),
                 // How old is too old is judged by one clock: being stale breaks no promise.
@@ -316,7 +319,9 @@ impl Judge<'_> {
 
     /// The true times of its start and its end.
     fn during(&self, call: &Call) -> Interval {
-        self.world.true_time.between(call.start, call.end.as_ref().map_or(Timestamp::MAX, |it| it.0))
+        self.world
+            .true_time
+            .between(call.start, call.end.as_ref().map_or(Timestamp::MAX, |it| it.0))
     }
 
     fn open_at(&self, wallet: WalletId, at: Timestamp) -> Option<&Wallet> {
@@ -340,7 +345,8 @@ impl Judge<'_> {
                 | Request::Wallets { at, .. } => self.open_at(wallet, at).is_none(),
                 _ if two_were_wrong => true,
                 Request::Balances { at: ReadAt::Stale(_), .. } => {
-                    call.by_wrong_clock || self.open_at(wallet, self.during(call).earliest).is_none()
+                    call.by_wrong_clock
+                        || self.open_at(wallet, self.during(call).earliest).is_none()
                 }
                 _ => self.opened.get(&wallet).is_none_or(|&opened| opened >= call.start),
             },

@@ -1,33 +1,33 @@
-//! All time sources step together, and later back again, amid the faults that the promise allows.
+//! The sources step, by 10 µs to days, amid the faults that the promises allow.
 //!
-//! Every clock is then wrong, which excuses the checks against true time. What is still promised is
-//! the order of timestamps, which the oracle checks, and a short pause. One machine may suffer anything.
-//! The others hear their masters during the first steps, and each other until shortly before them.
-//! In the last, masters step in any order and more than once, and any nodes may miss it all.
+//! The oracle excuses nothing for that: timestamps must keep their order, and hold the sources' time plus the masters' offset.
+//! A step by itself must cost no pause. One machine's clock may suffer anything meanwhile.
 
 use std::collections::BTreeSet;
 
+use meridian_clock::Lie;
 use meridian_model::{Endpoint, Failure, NodeId, Refusal, Reply, Request};
 use meridian_time::Span;
 
 use super::Run;
 use crate::dice::{Dice, micros, millis, secs};
-use crate::{Check, Cut, Fault, Loss, Shape, Violation, Weather};
+use crate::{Check, Cut, Fault, Loss, Violation, Weather};
 
 const STEP_MIN: Span = micros(10);
-/// A step may cost this much beyond its own size, if it is a step back.
-const PAUSE_MAX: Span = secs(1);
-/// It costs this much more if it hides in the round trip between regions.
-const HIDDEN_PAUSE: Span = millis(6_100);
-/// Sources that stay apart for longer are liars.
+const STEP_MAX: Span = secs(3 * 86_400);
+/// Troubles that last as long as a step back do so up to this.
+const TROUBLE_MAX: Span = secs(8);
+/// Sources that part unseen must meet again within this.
 const DISORDER_MAX: Span = secs(5);
-/// Sources that step further apart cost a longer pause.
+/// Every master sees a larger step, so that may reach the regions any time apart.
+const UNSEEN_MAX: Span = millis(50);
 const APART_MAX: Span = millis(275);
-/// By then every clock that hears its masters has noticed the step.
+/// By then every master has heard of the step, and every clock its masters.
 const NOTICED: Span = millis(400);
-/// Nodes that have been out of touch for longer before a step cannot know how far time came.
 const OUT_OF_TOUCH_MAX: Span = millis(500);
-/// With a node down, every group must have a leader and every request its end this long after the pause.
+/// Masters that have all rebooted serve again within this.
+const REBOOT_MAX: Span = secs(16);
+/// With a node down, every group must have a leader and every request its end this long after a step.
 const UNAIDED_MAX: Span = secs(30);
 /// Faults begin up to this long before a step.
 const PRELUDE: Span = secs(2);
@@ -40,8 +40,7 @@ impl Run {
         self.world.count("fault: all sources step");
         // What the storm left in the clocks' windows runs out.
         self.clients.run_for(&mut self.world, secs(2))?;
-        let least = dice.pick(&[STEP_MIN, millis(50)]);
-        let size = dice.scaled(least, secs(8));
+        let size = any_size(&mut dice);
         let by = dice.either_way(size);
         for (by, offset) in [(by, by), (by * -1, Span::ZERO)] {
             self.step(&mut dice, by, offset, Self::disturb_somewhat)?;
@@ -61,37 +60,43 @@ impl Run {
         self.world.judge_timing()?;
         self.step_with_a_node_down(&mut dice)?;
         self.calm(self.world.now(), true)?;
+        self.world.judge_timing()?;
+        self.step_across_a_power_cut(&mut dice)?;
+        self.calm(self.world.now(), true)?;
         self.world.judge_timing()
     }
 
-    /// A few small steps, which clocks may not see, reach each region after a delay of its own.
+    /// A few steps, which masters may not see, reach each region after a delay of its own.
     fn step_regions_apart(&mut self, dice: &mut Dice) -> Result<(), Violation> {
         self.world.count("fault: the regions' sources step apart");
         let nodes: Vec<_> = self.world.node_ids().filter(|&node| self.world.is_up(node)).collect();
         let width = self.world.shape.clock_width.max(STEP_MIN);
-        let sizes = [dice.scaled(STEP_MIN, millis(400)), dice.up_to(width * 2)];
+        let sizes = [dice.scaled(STEP_MIN, millis(400)), dice.up_to(width * 2), any_size(dice)];
         let size = dice.pick(&sizes);
         let (by, stairs, gap) = (dice.either_way(size), dice.pick(&[1, 1, 5]), dice.up_to(NOTICED));
+        let apart =
+            if size > UNSEEN_MAX { DISORDER_MAX * dice.pick(&[1, 4]) } else { DISORDER_MAX };
         for region in 0..usize::from(self.world.shape.regions) {
-            let delay = dice.up_to(DISORDER_MAX);
+            let delay = dice.up_to(apart);
             for stair in 1..=stairs {
-                let masters = (0..2 * self.world.shape.liars + 1).collect();
+                let masters = (0..self.world.shape.masters()).collect();
                 let fault = Box::new(Fault::StepMasters { region, masters, offset: by * stair });
                 self.world.inject(Fault::Later { after: delay + gap * stair, fault });
             }
         }
-        let (began, whole) = (self.world.now(), DISORDER_MAX + gap * stairs + secs(2));
+        let (began, whole) = (self.world.now(), apart + gap * stairs + secs(2));
+        self.trouble_masters(dice, whole);
         // Only a request that begins within a step's length of another's reply can show it.
         for _ in 0..50 {
             let at = began + dice.up_to(whole);
             for _ in 0..8 {
-                let at = at + dice.up_to((width + size) * 2 + millis(4));
+                let at = at + dice.up_to((width + size.min(NOTICED)) * 2 + millis(4));
                 self.clients.submit(at, Request::Now, Some(dice.pick(&nodes)), false);
             }
         }
         self.clients.run_for(&mut self.world, whole)?;
         self.world.inject(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
-        self.clients.run_for(&mut self.world, size * stairs + secs(3))
+        self.clients.run_for(&mut self.world, secs(3))
     }
 
     /// Every group must go on without that node and without an operator, also if another process restarts.
@@ -108,7 +113,7 @@ impl Run {
         self.clients.run_for(&mut self.world, secs(2))?;
         let [node, other] = dice.some(&nodes, 2)[..] else { unreachable!("there are three") };
         self.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX });
-        let size = dice.scaled(millis(400), secs(4));
+        let size = any_size(dice);
         for offset in [dice.either_way(size), Span::ZERO] {
             // A stand-in that is being added could be left waiting by a restart alone.
             if self.world.shape.limits.heal_after > Some(secs(100)) && dice.percent(50) {
@@ -118,12 +123,83 @@ impl Run {
             }
             self.clients.run_for(&mut self.world, dice.up_to(secs(1)))?;
             self.world.inject(Fault::StepSources { offset, within: dice.up_to(APART_MAX) });
-            self.clients.run_for(&mut self.world, size + secs(2))?;
+            self.clients.run_for(&mut self.world, secs(2))?;
             self.insist_on(vec![Request::Now]);
             self.burst(self.world.now(), None);
             self.demand_progress()?;
         }
         self.world.inject(Fault::Start { node, loss: Loss::Unsynced });
+        Ok(())
+    }
+
+    /// Within `length`, each region's first masters may lie, any may be cut off from others or restart, and one may reboot.
+    fn trouble_masters(&mut self, dice: &mut Dice, length: Span) {
+        let (regions, each) = (usize::from(self.world.shape.regions), self.world.shape.masters());
+        let all = Vec::from_iter((0..regions * each).map(|it| (it / each, it % each)));
+        let mut faults = vec![];
+        for region in (0..regions).filter(|_| dice.percent(50)).collect::<Vec<_>>() {
+            self.world.count("fault: liars beside a step");
+            for master in 0..self.world.shape.liars {
+                let size = dice.scaled(STEP_MIN, secs(10));
+                let off = dice.either_way(size);
+                let lie = dice.pick(&[Lie::Offset(off), Lie::Narrow(off), Lie::Split(size)]);
+                let (fault, length) = (Some(meridian_clock::Fault::Lie(lie)), dice.up_to(length));
+                faults.push(Fault::Master { region, master, fault, length });
+            }
+        }
+        for _ in 0..dice.pick(&[0, 1, 2]) {
+            self.world.count("fault: masters cut apart beside a step");
+            let (these, those): (Vec<_>, Vec<_>) = all.iter().partition(|_| dice.percent(50));
+            for (from, to) in [(these.clone(), those.clone()), (those, these)] {
+                faults.push(Fault::CutMasters { from, to, length: dice.up_to(length) });
+            }
+        }
+        for reboots in [true, false, false].into_iter().take(dice.below(4)) {
+            let (region, master) = dice.pick(&all);
+            faults.push(Fault::RestartMaster { region, master, reboots });
+        }
+        for fault in faults {
+            let after = dice.up_to(length.min(DISORDER_MAX));
+            self.world.inject(Fault::Later { after, fault: Box::new(fault) });
+        }
+    }
+
+    /// The masters of some regions all reboot around a step, one of them on an old disk. So may all nodes,
+    /// which leaves the masters' disks as the only memory.
+    fn step_across_a_power_cut(&mut self, dice: &mut Dice) -> Result<(), Violation> {
+        self.world.count("fault: the masters lose power beside a step");
+        let nodes: Vec<_> = self.world.node_ids().filter(|&node| self.world.is_up(node)).collect();
+        let (regions, each) = (usize::from(self.world.shape.regions), self.world.shape.masters());
+        let old = (dice.below(regions), dice.below(each));
+        self.world.inject(Fault::BackUpMaster { region: old.0, master: old.1 });
+        // Any master that has rebooted is back by then.
+        self.clients.run_for(&mut self.world, REBOOT_MAX)?;
+        let (size, is_everywhere) = (any_size(dice), dice.percent(60));
+        let offset = dice.either_way(size);
+        let mut plan =
+            vec![(dice.up_to(secs(4)), Fault::StepSources { offset, within: APART_MAX })];
+        for region in (0..regions).filter(|&it| is_everywhere || it == old.0) {
+            plan.extend((0..each).map(|master| match (region, master) == old {
+                true => (PRELUDE, Fault::RestoreMaster { region, master }),
+                false => (PRELUDE, Fault::RestartMaster { region, master, reboots: true }),
+            }));
+        }
+        // A restart of all voters can need an operator if one is missing.
+        if nodes.len() == self.world.node_ids().len() && dice.percent(50) {
+            let crash = |node| Fault::Crash { node, loss: Loss::Unsynced, length: secs(1) };
+            plan.extend(nodes.iter().map(|&node| (PRELUDE, crash(node))));
+        }
+        for (after, fault) in plan {
+            self.world.inject(Fault::Later { after, fault: Box::new(fault) });
+        }
+        let (began, whole) = (self.world.now(), PRELUDE + REBOOT_MAX);
+        for _ in 0..200 {
+            let (at, node) = (began + dice.up_to(whole), dice.pick(&nodes));
+            self.clients.submit(at, Request::Now, Some(node), false);
+        }
+        self.clients.run_for(&mut self.world, whole)?;
+        self.insist_on(vec![Request::Now]);
+        self.burst(self.world.now(), None);
         Ok(())
     }
 
@@ -148,10 +224,10 @@ impl Run {
     /// Meanwhile sets of nodes sleep and wake together, restart, are cut off, or hear no master.
     fn step_in_disorder(&mut self, dice: &mut Dice) -> Result<(), Violation> {
         let nodes: Vec<_> = self.world.node_ids().filter(|&node| self.world.is_up(node)).collect();
-        let size = dice.scaled(millis(400), secs(4));
+        let size = any_size(dice);
         let (lines, length) =
             ([Span::ZERO, size, size * -1], dice.scaled(millis(300), DISORDER_MAX));
-        let all: Vec<_> = (0..2 * self.world.shape.liars + 1).collect();
+        let all: Vec<_> = (0..self.world.shape.masters()).collect();
         let mut plan = vec![];
         for _ in 0..dice.between(1, 6) {
             let (at, offset) = (dice.up_to(length), dice.pick(&lines));
@@ -175,6 +251,7 @@ impl Run {
             self.world.inject(Fault::Later { after, fault: Box::new(fault) });
         }
         let (began, whole) = (self.world.now(), length + secs(9));
+        self.trouble_masters(dice, whole);
         for _ in 0..600 {
             self.clients.submit(
                 began + dice.up_to(whole),
@@ -186,9 +263,9 @@ impl Run {
         for _ in 0..12 {
             self.burst(began + dice.up_to(whole), Some(dice.pick(&nodes)));
         }
-        self.clients.run_for(&mut self.world, whole + size * 2)?;
+        self.clients.run_for(&mut self.world, whole)?;
         self.world.inject(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
-        self.clients.run_for(&mut self.world, size + secs(3))
+        self.clients.run_for(&mut self.world, secs(3))
     }
 
     fn step(
@@ -198,15 +275,16 @@ impl Run {
         offset: Span,
         trouble: Trouble,
     ) -> Result<(), Violation> {
-        let (stepped, back) = (self.world.now() + PRELUDE, (by * -1).max(Span::ZERO));
-        let pause = back + PAUSE_MAX;
+        let (stepped, back) =
+            (self.world.now() + PRELUDE, (by * -1).clamp(Span::ZERO, TROUBLE_MAX));
+        let length = back + secs(1);
         // Some nodes stay idle, and know the least of how far time has come.
         let nodes: Vec<_> = self.world.node_ids().filter(|&node| self.world.is_up(node)).collect();
         for _ in 0..12 {
-            let (around, node) = (dice.pick(&[millis(500), pause]), dice.pick(&nodes));
+            let (around, node) = (dice.pick(&[millis(500), length]), dice.pick(&nodes));
             self.burst(stepped - millis(150) + dice.up_to(around), Some(node));
         }
-        // The last answers from the old line, and the first from the new.
+        // Around the step, and when the sources are back where they were.
         for from in [stepped, stepped + back].repeat(dice.pick(&[0, 100, 100])) {
             let (at, node) = (from + dice.up_to(NOTICED + millis(100)), dice.pick(&nodes));
             self.clients.submit(at, Request::Now, Some(node), false);
@@ -215,14 +293,11 @@ impl Run {
         self.clients.run_for(&mut self.world, PRELUDE)?;
         let within = dice.up_to(APART_MAX * 2).min(APART_MAX);
         self.world.inject(Fault::StepSources { offset, within });
-        self.clients.run_for(&mut self.world, pause)?;
-        // A small step may be noticed only as old samples expire, so its pause may come later.
-        if !is_troubled && self.world.sees_step(by) {
-            if self.hides_between_regions(by) {
-                self.clients.run_for(&mut self.world, HIDDEN_PAUSE)?;
-            }
+        self.clients.run_for(&mut self.world, dice.up_to(NOTICED))?;
+        if !is_troubled {
             self.check_serving(&nodes, by)?;
         }
+        self.clients.run_for(&mut self.world, length)?;
         self.clients.run_for(&mut self.world, secs(3))
     }
 
@@ -241,7 +316,7 @@ impl Run {
         let rest: Vec<_> = nodes.iter().copied().filter(|it| !away.contains(it)).collect();
         // Times count from the step.
         let from = dice.up_to(OUT_OF_TOUCH_MAX * 2).min(OUT_OF_TOUCH_MAX) * -1;
-        let until = back + PAUSE_MAX * 2;
+        let until = back + secs(2);
         let mut faults = vec![];
         for (these, those) in [(away.clone(), rest.clone()), (rest, away.clone())] {
             let cut = Cut { from: these, to: those, delays: dice.percent(25) };
@@ -272,9 +347,9 @@ impl Run {
         true
     }
 
-    /// Plans one kind of trouble around a step that is [`PRELUDE`] away. All is over 2 s after its pause.
+    /// Plans one kind of trouble around a step that is [`PRELUDE`] away.
     fn disturb(&mut self, dice: &mut Dice, nodes: &[NodeId], odd_one: NodeId, by: Span) {
-        let back = (by * -1).max(Span::ZERO);
+        let back = (by * -1).clamp(Span::ZERO, TROUBLE_MAX);
         let count = dice.pick(&[1, 2, 2, nodes.len() / 2, nodes.len()]);
         let some = dice.some(nodes, count);
         let rest: Vec<_> = nodes.iter().copied().filter(|it| !some.contains(it)).collect();
@@ -298,7 +373,7 @@ impl Run {
                 plan(from, Fault::Pause { node, length: until - from });
             }),
             2 | 3 => {
-                let (delays, length) = (dice.percent(50), long + PAUSE_MAX - near);
+                let (delays, length) = (dice.percent(50), long + secs(1) - near);
                 let mut sides = vec![(some.clone(), rest.clone()), (rest, some.clone())];
                 sides.truncate(dice.pick(&[1, 2, 2]));
                 for (from, to) in sides {
@@ -331,12 +406,6 @@ impl Run {
         }
     }
 
-    fn hides_between_regions(&self, step: Span) -> bool {
-        let Shape { regions, wan_delay, lan_delay, wake_delay, clock_width, .. } = self.world.shape;
-        let round_trip = (wan_delay + lan_delay * 2 + wake_delay) * 2;
-        regions > 1 && step.max(step * -1) < round_trip + (clock_width + lan_delay * 4) * 4
-    }
-
     fn check_serving(&mut self, nodes: &[NodeId], by: Span) -> Result<(), Violation> {
         let ask = |&node| self.world.ask(Endpoint { node, lane: 0 }, Request::Now);
         let calls: Vec<_> = nodes.iter().filter_map(ask).collect();
@@ -346,10 +415,16 @@ impl Run {
         };
         let mut calls = calls.iter().map(|&call| &self.world.calls()[call]);
         calls.find(|call| call.reply().is_none_or(blames_time)).map_or(Ok(()), |call| {
-            let what = format!("the pause after a step of {by} is too long: {call:?}");
+            let what = format!("a step of {by} has paused a clock: {call:?}");
             Err(Violation { check: Check::Progress, what })
         })
     }
+}
+
+/// Often one that is near the width of an interval.
+fn any_size(dice: &mut Dice) -> Span {
+    let most = dice.pick(&[UNSEEN_MAX, secs(8), STEP_MAX]);
+    dice.scaled(STEP_MIN, most)
 }
 
 /// One way for some nodes to miss what happens in the next `length`.

@@ -12,7 +12,7 @@ use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Span, Ti
 
 use super::{Event, START, World};
 use crate::Check;
-use crate::dice::{Dice, micros, millis, secs};
+use crate::dice::{Dice, millis, secs};
 
 const POLL: Span = millis(100);
 /// A client still takes answers to its last four rounds.
@@ -104,12 +104,6 @@ impl World {
         &mut machine.oscillator
     }
 
-    /// A clock cannot see a step while its new interval overlaps its old.
-    pub(crate) fn sees_step(&self, step: Span) -> bool {
-        let widest = self.shape.clock_width + self.shape.lan_delay * 4 + micros(200);
-        step.max(step * -1) > widest * 2
-    }
-
     pub(super) fn step_sources(&mut self, offset: Span, within: Span) {
         let (regions, each) = (usize::from(self.shape.regions), self.shape.masters());
         self.step_masters((0..regions * each).map(|it| (it / each, it % each)), offset, within);
@@ -122,15 +116,20 @@ impl World {
         offset: Span,
         within: Span,
     ) {
-        self.stepped.get_or_insert(self.now);
         for (region, place) in masters {
             let at = self.now + self.dice.up_to(within);
             self.master_host(region, place).source.step_to(offset, at);
         }
-        for node in self.node_ids() {
-            self.break_oscillator(node, Span::ZERO);
-        }
-        self.machines.iter_mut().for_each(|machine| machine.broken_until = Timestamp::MAX);
+    }
+
+    /// The sources' time plus the offset that the masters publish.
+    pub fn true_now(&self) -> Timestamp {
+        self.true_time.at(self.now)
+    }
+
+    fn holds_true_time(&self, interval: Interval) -> bool {
+        let truth = self.true_time.between(self.now, self.now);
+        interval.earliest <= truth.latest && truth.earliest <= interval.latest
     }
 
     pub(crate) fn clock_refuses(&self, node: NodeId) -> bool {
@@ -159,7 +158,10 @@ impl World {
     pub(crate) fn other_clocks_are_right(&self, node: NodeId) -> bool {
         self.on_other_machines(node).all(|other| {
             self.machines[self.machine_of(other)].broken_until < self.now
-                && self.interval(other).and_then(Result::ok).is_none_or(|it| it.contains(self.now))
+                && self
+                    .interval(other)
+                    .and_then(Result::ok)
+                    .is_none_or(|it| self.holds_true_time(it))
         })
     }
 
@@ -195,6 +197,7 @@ impl World {
     }
 
     pub(super) fn read_clock(&mut self, node: NodeId, load: Load) -> Reading {
+        self.masters_now();
         let (counter, now) = (self.counter(node), self.now);
         let interval = self.interval(node).expect("the node is up");
         let excused = self.clock_is_excused(node);
@@ -202,7 +205,10 @@ impl World {
             Ok(interval) if interval.error_bound() > ERROR_BOUND_MAX => {
                 self.object(Check::Honest, format!("node {node} was given {interval:?}"));
             }
-            Ok(interval) if interval.contains(now) => {}
+            // Once true time is a range, a wrong clock can be within it.
+            Ok(interval)
+                if self.holds_true_time(interval) && !(excused && self.true_time.has_stepped()) => {
+            }
             Ok(_) if excused => {
                 self.count("turns with a wrong clock");
                 self.wrong_readings.push((now, self.machine_of(node)));
@@ -218,14 +224,11 @@ impl World {
         Reading { counter, interval, cover, checked_at: client.checked_at(), load }
     }
 
-    /// Zero if the node's disk has no proof.
-    pub fn time_saved_by(&self, node: NodeId) -> Timestamp {
-        self.nodes[usize::from(node)].saved_past.0.time
-    }
-
     pub(super) fn keep_proved_past(&mut self, id: NodeId, proof: ProvedPast) {
         let proved = proof.time;
-        if proved > self.now && self.one_clock_at_most_was_wrong(START, self.now) {
+        if proved > self.true_time.highest(self.now)
+            && self.one_clock_at_most_was_wrong(START, self.now)
+        {
             self.object(
                 Check::Clock,
                 format!("one wrong clock made node {id} take {proved} as past"),

@@ -29,7 +29,7 @@ impl World {
     /// Brought up to the present.
     pub(super) fn masters_now(&mut self) -> &mut Masters {
         self.masters.run_until(self.now);
-        self.masters.distances.clear();
+        self.masters.distances.drain(..).for_each(|(at, by)| self.true_time.note(at, by));
         &mut self.masters
     }
 

@@ -20,6 +20,7 @@ mod queue;
 mod restores;
 mod sickness;
 mod store;
+mod true_time;
 mod twin;
 mod watch;
 mod write_offs;
@@ -172,8 +173,7 @@ pub struct World {
     machines: Vec<Machine>,
     /// When a reading missed true time, and on which machine. In order.
     wrong_readings: Vec<(Timestamp, usize)>,
-    /// When all sources first stepped.
-    pub(crate) stepped: Option<Timestamp>,
+    pub(crate) true_time: true_time::TrueTime,
     masters: Masters,
     network: Network,
     direct_links: FxHashSet<(NodeId, NodeId)>,
@@ -231,7 +231,7 @@ impl World {
             nodes: Vec::new(),
             machines: Vec::new(),
             wrong_readings: Vec::new(),
-            stepped: None,
+            true_time: Default::default(),
             network: Network::default(),
             direct_links: FxHashSet::default(),
             calls: Vec::new(),

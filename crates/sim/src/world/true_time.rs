@@ -13,13 +13,12 @@ const SAMPLE_LIFE: Span = millis(10_100);
 pub struct TrueTime {
     /// Oldest first: when each began, and the least and the greatest distance in it.
     slices: Vec<(Timestamp, Span, Span)>,
+    most: Span,
 }
 
 impl TrueTime {
     pub fn note(&mut self, now: Timestamp, by: Span) {
-        if self.slices.is_empty() {
-            self.slices.push((now, Span::ZERO, Span::ZERO));
-        }
+        self.most = self.most.max(by);
         match self.slices.last_mut().filter(|it| now - it.0 < SLICE) {
             Some((_, least, most)) => (*least, *most) = (by.min(*least), by.max(*most)),
             None => self.slices.push((now, by, by)),
@@ -28,13 +27,22 @@ impl TrueTime {
 
     /// The lowest true time at `from` and the highest at `until`, by any master that a node may then go by.
     pub fn between(&self, from: Timestamp, until: Timestamp) -> Interval {
-        let [first, end] = [from - SAMPLE_LIFE, until]
-            .map(|at| self.slices.partition_point(|it| it.0 <= at));
+        let [first, end] =
+            [from - SAMPLE_LIFE, until].map(|at| self.slices.partition_point(|it| it.0 <= at));
         let hull = |a: (Span, Span), b: (Span, Span)| (a.0.min(b.0), a.1.max(b.1));
         let slices = self.slices[first.saturating_sub(1)..end].iter().map(|it| (it.1, it.2));
         let before_any = (first == 0).then_some((Span::ZERO, Span::ZERO));
         let (least, most) = slices.chain(before_any).reduce(hull).unwrap_or_default();
         Interval { earliest: from + least, latest: until + most }
+    }
+
+    pub fn has_stepped(&self) -> bool {
+        !self.slices.is_empty()
+    }
+
+    /// No true time up to `now` has been higher.
+    pub fn highest(&self, now: Timestamp) -> Timestamp {
+        now + self.most
     }
 
     /// By the last word of any master.

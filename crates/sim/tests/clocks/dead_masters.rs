@@ -52,8 +52,7 @@ fn a_node_that_restarts_serves_while_the_other_regions_are_in_holdover() {
 fn a_frozen_machine_does_not_bear_out_one_whose_masters_missed_a_step() {
     let length = ms(60_000);
     for settled in (10_000..13_000).step_by(230) {
-        let shape =
-            Shape { regions: 3, wan_delay: ms(1), ..Shape::default() };
+        let shape = Shape { regions: 3, wan_delay: ms(1), ..Shape::default() };
         let mut bank = Bank::open(shape, None).unwrap();
         bank.world.run_for(ms(9_000)).unwrap();
         bank.part(&[2], &[1], ms(settled));

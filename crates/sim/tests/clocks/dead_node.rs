@@ -131,18 +131,18 @@ fn an_empty_disk_beside_a_dead_node_stops_no_clock() {
 
 #[test]
 fn a_successor_that_loses_its_disk_beside_a_dead_node_stops_no_clock() -> Ending {
-        let (mut bank, successor) = (three()?, 3);
-        bank.world.inject(Fault::AddNode { region: 0 });
-        bank.world.inject(Fault::Retire { node: B });
-        bank.world.run_for(ms(30_000))?;
-        bank.kill([B]);
-        bank.world.inject(Fault::Revoke { node: B });
-        bank.world.run_for(ms(30_000))?;
-        bank.kill([C]);
-        bank.world.run_for(ms(60_000))?;
-        reboot(&mut bank, successor, Loss::Everything, ms(1))?;
-        bank.world.run_for(ms(20_000))?;
-        assert!(time_within(&mut bank, 3_000, A).is_some(), "the clocks wait");
+    let (mut bank, successor) = (three()?, 3);
+    bank.world.inject(Fault::AddNode { region: 0 });
+    bank.world.inject(Fault::Retire { node: B });
+    bank.world.run_for(ms(30_000))?;
+    bank.kill([B]);
+    bank.world.inject(Fault::Revoke { node: B });
+    bank.world.run_for(ms(30_000))?;
+    bank.kill([C]);
+    bank.world.run_for(ms(60_000))?;
+    reboot(&mut bank, successor, Loss::Everything, ms(1))?;
+    bank.world.run_for(ms(20_000))?;
+    assert!(time_within(&mut bank, 3_000, A).is_some(), "the clocks wait");
     Ok(())
 }
 
@@ -168,8 +168,7 @@ fn a_reboot_just_as_a_dead_node_is_dropped_stops_no_clock() -> Ending {
             heal_after: Some(Span::from_secs(heal_after)),
             ..Default::default()
         };
-        let mut bank =
-            Bank::open(Shape { lanes: 2, limits, ..Shape::default() }, None)?;
+        let mut bank = Bank::open(Shape { lanes: 2, limits, ..Shape::default() }, None)?;
         bank.world.inject(Fault::BackUp { node: B });
         bank.kill([C]);
         while bank.world.replicas_on(A).iter().all(|it| it.voters.contains(&C)) {
@@ -398,14 +397,8 @@ fn no_mixture_of_outages_and_replacements_in_a_larger_cluster_lets_time_go_back(
 fn larger_mixture(rng: &mut SmallRng) -> Ending {
     let nodes = rng.random_range(4..=6);
     let (on_one_machine, lanes) = (rng.random_range(1..=2), 2);
-    let shape = Shape {
-        nodes,
-        on_one_machine,
-        lanes,
-        groups: 2,
-        real_store: false,
-        ..Shape::default()
-    };
+    let shape =
+        Shape { nodes, on_one_machine, lanes, groups: 2, real_store: false, ..Shape::default() };
     let mut bank = Bank::open(shape, None)?;
     let restored = rng.random_range(0..nodes);
     let mut others = Vec::from_iter((0..nodes).filter(|&it| it != restored));

@@ -10,8 +10,7 @@ const YEAR: Span = Span::from_secs(365 * 86_400);
 const HOURS: Span = Span::from_secs(23 * 3_600);
 
 #[test]
-fn a_clock_that_was_a_year_behind_for_a_moment_serves_again()
--> Result<(), Violation> {
+fn a_clock_that_was_a_year_behind_for_a_moment_serves_again() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape::default(), None)?;
     bank.world.inject(Fault::Delusion { node: 1, by: YEAR * -1, length: ms(900) });
     bank.world.run_for(ms(300))?;
@@ -79,7 +78,8 @@ fn step_far_forward_and_back(length: Span) -> Result<(), Violation> {
 }
 
 #[test]
-fn a_higher_floor_of_the_masters_ends_the_wait_after_two_clocks_were_far_ahead() -> Result<(), Violation> {
+fn a_higher_floor_of_the_masters_ends_the_wait_after_two_clocks_were_far_ahead()
+-> Result<(), Violation> {
     let mut bank = Bank::open(Shape::default(), None)?;
     (0..2)
         .for_each(|node| bank.world.inject(Fault::Delusion { node, by: HOURS, length: ms(2_000) }));

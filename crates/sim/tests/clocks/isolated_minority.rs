@@ -34,8 +34,7 @@ fn a_time_that_only_two_missing_machines_told_is_not_forgotten() -> Result<(), V
 /// Nodes 3 and 4 are cut off, and hear their masters only for one second, in which a step forward is
 /// undone. That renews their holdover, and the others miss just that second.
 #[test]
-fn a_brief_return_to_the_old_line_leaves_one_time()
--> Result<(), Violation> {
+fn a_brief_return_to_the_old_line_leaves_one_time() -> Result<(), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
     bank.part(&[0, 1, 2], &[3, 4], ms(600_000));
     for (offset, deaf, length) in [(2_000, 3..5, 30_000), (0, 0..3, 1_000), (2_000, 3..5, 29_000)] {
@@ -48,8 +47,7 @@ fn a_brief_return_to_the_old_line_leaves_one_time()
 
 /// The same, but node 2 reaches both sides and hears the return too. Later it is deaf with nodes 3 and 4.
 #[test]
-fn a_node_that_reaches_both_sides_of_a_cut_leaves_one_time()
--> Result<(), Violation> {
+fn a_node_that_reaches_both_sides_of_a_cut_leaves_one_time() -> Result<(), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
     bank.part(&[0, 1], &[3, 4], ms(600_000));
     step_unheard(&mut bank, 2_000, 3..5, 5_000)?;
@@ -82,8 +80,8 @@ fn step_unheard(
 }
 
 #[test]
-fn two_machines_that_hear_their_masters_serve_by_themselves_and_in_order()
--> Result<(), Violation> {
+fn two_machines_that_hear_their_masters_serve_by_themselves_and_in_order() -> Result<(), Violation>
+{
     let mut bank = Bank::with_two_spare_nodes(None)?;
     bank.part(&[0, 1, 2], &[3, 4], ms(600_000));
     bank.world.run_for(ms(8_000))?;
@@ -96,8 +94,7 @@ fn two_machines_that_hear_their_masters_serve_by_themselves_and_in_order()
 
 /// No group is needed, nor most of the nodes, nor a direct path to either.
 #[test]
-fn what_is_left_of_a_cluster_goes_on_telling_the_time() -> Result<(), Violation>
-{
+fn what_is_left_of_a_cluster_goes_on_telling_the_time() -> Result<(), Violation> {
     let one_region = |nodes, groups| Shape { nodes, groups, ..Shape::default() };
     let large = Shape { regions: 3, nodes: 69, groups: 3, real_store: false, ..Shape::default() };
     for (shape, dead, front) in [
@@ -197,7 +194,7 @@ fn retired_nodes_go_on_while_their_successors_are_started_one_by_one() -> Result
                 bank.world.run_for(ms(1_000))?;
                 let reply = bank.world.calls()[call].reply();
                 assert!(
- matches!(reply, Some(Reply::Transfer(_))),
+                    matches!(reply, Some(Reply::Transfer(_))),
                     "{regions}, {next}, {node}.{lane}: {reply:?}"
                 );
             }
@@ -278,8 +275,7 @@ fn successors_forget_no_time_although_their_only_contact_is_restored() -> Result
 
 /// With a region lost, the other two are cut apart for 20 s.
 #[test]
-fn clocks_serve_at_once_after_a_long_cut()
--> Result<(), Violation> {
+fn clocks_serve_at_once_after_a_long_cut() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape { regions: 3, nodes: 6, ..Shape::default() }, None)?;
     bank.kill([2, 5]);
     bank.world.run_for(ms(40_000))?;

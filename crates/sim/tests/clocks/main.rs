@@ -26,7 +26,7 @@ use bank::{Bank, ms, read};
 use meridian_engine::Load;
 use meridian_engine::Safeguard::{Floor, FreshReading};
 use meridian_model::*;
-use meridian_sim::{Check, Cut, Fault, Shape, Violation};
+use meridian_sim::{Check, Cut, Fault, Options, Shape, Violation, World};
 use meridian_time::{Span, Timestamp};
 
 #[test]
@@ -243,12 +243,16 @@ fn a_clock_that_is_wrong_before_and_after_its_witness_puts_no_future_time_in_a_l
 }
 
 #[test]
-fn the_oracle_sees_a_wrong_order_although_every_clock_is_wrong() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(Some(Floor))?;
-    bank.insist(0, &Request::Now)?;
-    bank.step(ms(-3_000));
-    bank.world.run_for(ms(600))?;
-    bank.insist(3, &Request::Now)?;
-    assert_eq!(bank.world.judge_timing().unwrap_err().check, Check::Ordered);
+fn the_oracle_sees_a_wrong_order_if_the_masters_follow_a_step() -> Result<(), Violation> {
+    let options = Options { without: Some("slewing".parse().unwrap()), ..Options::default() };
+    let mut world = World::new(Shape::default(), 1, options);
+    world.remove_safeguard(Floor);
+    for (wait, offset) in [(5_000, -3_000), (600, -3_000)] {
+        world.run_for(ms(wait))?;
+        world.ask(Endpoint { node: 0, lane: 0 }, Request::Now);
+        world.run_for(ms(100))?;
+        world.inject(Fault::StepSources { offset: ms(offset), within: Span::ZERO });
+    }
+    assert_eq!(world.judge_timing().unwrap_err().check, Check::Ordered);
     Ok(())
 }

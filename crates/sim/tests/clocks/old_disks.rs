@@ -44,8 +44,7 @@ fn a_node_on_an_old_or_empty_disk_forgets_no_time_beside_a_missing_one() -> Resu
 
 /// Node 0 takes a new file, and is then restored with the one before, which nodes 1 and 4 still have.
 #[test]
-fn a_node_that_is_restored_with_its_old_file_forgets_no_time()
--> Result<(), Violation> {
+fn a_node_that_is_restored_with_its_old_file_forgets_no_time() -> Result<(), Violation> {
     let (mut bank, length) = (Bank::with_two_spare_nodes(None)?, ms(600_000));
     bank.world.inject(Fault::BackUp { node: 0 });
     bank.kill([1, 4]);
@@ -66,7 +65,8 @@ fn a_node_that_is_restored_with_its_old_file_forgets_no_time()
 
 /// Nodes 0 and 1 told the time, and are retired.
 #[test]
-fn successors_forget_no_time_beside_a_retired_founder_on_an_old_or_empty_disk() -> Result<(), Violation> {
+fn successors_forget_no_time_beside_a_retired_founder_on_an_old_or_empty_disk()
+-> Result<(), Violation> {
     for loss in [Loss::Everything, Loss::SinceBackup] {
         let mut bank = before_the_successors(1)?;
         bank.kill(3..6);
@@ -85,8 +85,7 @@ fn successors_forget_no_time_beside_a_retired_founder_on_an_old_or_empty_disk() 
 }
 
 #[test]
-fn a_first_successor_that_loses_its_disk_forgets_no_time() -> Result<(), Violation>
-{
+fn a_first_successor_that_loses_its_disk_forgets_no_time() -> Result<(), Violation> {
     for loss in [Loss::Unsynced, Loss::Everything] {
         let mut bank = before_the_successors(1)?;
         bank.kill(3..6);
@@ -322,8 +321,7 @@ fn no_restart_waits_for_machines_that_have_since_heard_of_their_drain() -> Resul
 
 /// Node 3 has no replica. With node 2 it is half of the cluster.
 #[test]
-fn a_node_without_replicas_serves_on_any_disk_beside_a_dead_one() -> Result<(), Violation>
-{
+fn a_node_without_replicas_serves_on_any_disk_beside_a_dead_one() -> Result<(), Violation> {
     for loss in [Loss::Unsynced, Loss::Everything] {
         let shape = Shape { nodes: 4, groups: 1, lanes: 2, ..Shape::default() };
         let mut bank = Bank::open(shape, None)?;
@@ -388,7 +386,8 @@ fn a_restored_machine_whose_counter_is_set_forward_forgets_no_time() -> Result<(
 
 /// As in `draining_two_missing_machines_forgets…`, but each of the three has replicas and a saved time.
 #[test]
-fn three_rebooted_nodes_with_replicas_forget_no_time_that_two_drained_ones_told() -> Result<(), Violation> {
+fn three_rebooted_nodes_with_replicas_forget_no_time_that_two_drained_ones_told()
+-> Result<(), Violation> {
     let mut bank = Bank::open(Shape { nodes: 5, groups: 5, ..Shape::default() }, None)?;
     bank.kill(2..5);
     bank.world.run_for(ms(80_000))?;
@@ -428,8 +427,7 @@ fn a_step_beside_a_lost_disk_stops_neither_the_clocks_nor_the_groups() -> Result
 /// As in `an_old_disk_whose_replicas…`, but node 4 comes back. Its proof is a little below the last answer, and
 /// is heard when the sources are between the two.
 #[test]
-fn an_old_disk_that_hears_a_proof_late_is_above_what_was_told_beyond_it() -> Result<(), Violation>
-{
+fn an_old_disk_that_hears_a_proof_late_is_above_what_was_told_beyond_it() -> Result<(), Violation> {
     for early in [300, 500, 700] {
         let mut bank = Bank::with_two_spare_nodes(None)?;
         bank.world.inject(Fault::BackUp { node: 0 });

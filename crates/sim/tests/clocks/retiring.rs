@@ -88,10 +88,7 @@ fn clocks_do_not_wait_for_a_node_that_was_replaced_while_another_was_down() -> R
     for (is_dead, loss) in
         [(false, Loss::Unsynced), (true, Loss::Unsynced), (true, Loss::Everything)]
     {
-        let mut bank = Bank::open(
-            Shape { nodes: 5, lanes: 2, ..Shape::default() },
-            None,
-        )?;
+        let mut bank = Bank::open(Shape { nodes: 5, lanes: 2, ..Shape::default() }, None)?;
         bank.end_processes([1]);
         bank.kill([0].into_iter().filter(|_| is_dead));
         retire(&mut bank, &[0], true)?;
@@ -191,8 +188,7 @@ fn neither_a_step_nor_a_restart_of_all_waits_for_two_replaced_machines() -> Resu
 
 /// They hear no master from just before the step.
 #[test]
-fn two_replaced_machines_that_serve_on_tell_no_time_out_of_order()
--> Result<(), Violation> {
+fn two_replaced_machines_that_serve_on_tell_no_time_out_of_order() -> Result<(), Violation> {
     for step in [-5_000, 100_000] {
         let shape = Shape { nodes: 4, groups: 1, ..Shape::default() };
         let (mut bank, long) = (Bank::open(shape, None)?, ms(600_000));

@@ -34,7 +34,10 @@ fn nodes_that_restart_keep_order_across_a_step_that_hides_in_a_round_trip() -> R
                 bank.world.run_for(ms(5))?;
             }
             let asked = bank.world.now();
-            assert!(bank.tells_the_time(0)? && bank.world.now() - asked < ms(8), "the cover narrows");
+            assert!(
+                bank.tells_the_time(0)? && bank.world.now() - asked < ms(8),
+                "the cover narrows"
+            );
             assert!(Some(bank.insist(0, &bank.payment(1, 2))?) > said);
         }
     }
@@ -160,8 +163,7 @@ fn a_step_that_is_undone_stops_wide_clocks_for_under_a_second() {
 }
 
 #[test]
-fn the_pause_after_an_undone_step_is_short_for_narrow_clocks()
--> Result<(), Violation> {
+fn the_pause_after_an_undone_step_is_short_for_narrow_clocks() -> Result<(), Violation> {
     assert!(pause_after_a_step_is_undone(ms(10))? < ms(1_000));
     Ok(())
 }

@@ -229,8 +229,8 @@ fn a_restart_does_not_make_a_node_forget_a_higher_line() -> Result<(), Violation
 }
 
 #[test]
-fn with_a_regions_nodes_lost_neither_a_step_nor_a_restart_stops_the_clocks()
--> Result<(), Violation> {
+fn with_a_regions_nodes_lost_neither_a_step_nor_a_restart_stops_the_clocks() -> Result<(), Violation>
+{
     for fault in ["step", "restart", "reboot"] {
         let mut bank = Bank::open(Shape { regions: 3, nodes: 6, ..Shape::default() }, None)?;
         let said = bank.insist(0, &bank.payment(1, 2))?;
@@ -255,8 +255,7 @@ fn with_a_regions_nodes_lost_neither_a_step_nor_a_restart_stops_the_clocks()
 
 /// Two of five nodes are gone, and with them the majority of the one group.
 #[test]
-fn with_no_majority_a_step_stops_no_clock()
--> Result<(), Violation> {
+fn with_no_majority_a_step_stops_no_clock() -> Result<(), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
     let said = bank.insist(0, &Request::Now)?;
     bank.kill([0, 1]);
@@ -311,8 +310,7 @@ fn retired_nodes_that_nobody_waits_for_do_not_serve_the_old_line() -> Result<(),
 
 /// Node 0 alone still serves, and the other machines have lost their disks. Node 1 is on node 0's machine.
 #[test]
-fn an_empty_node_serves_beside_two_other_empty_ones()
--> Result<(), Violation> {
+fn an_empty_node_serves_beside_two_other_empty_ones() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape { nodes: 4, on_one_machine: 2, ..Shape::default() }, None)?;
     let said = bank.insist(0, &Request::Now)?;
     bank.kill(1..4);

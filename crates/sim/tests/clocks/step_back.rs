@@ -575,7 +575,8 @@ fn a_late_frame_is_not_taken_for_a_new_one() -> Result<(), Violation> {
 /// Two nodes that were down know of no step. They stamp a read, which reaches the leader only when
 /// time has caught up.
 #[test]
-fn a_read_through_nodes_that_know_of_no_step_is_above_an_earlier_transfer() -> Result<(), Violation> {
+fn a_read_through_nodes_that_know_of_no_step_is_above_an_earlier_transfer() -> Result<(), Violation>
+{
     let mut bank = Bank::with_two_spare_nodes(None)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(5_000) });

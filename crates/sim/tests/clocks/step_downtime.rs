@@ -53,8 +53,7 @@ fn a_step_forward_costs_no_pause() -> Result<(), Violation> {
 }
 
 #[test]
-fn a_step_forward_beside_a_silent_retired_node_stops_no_clock()
--> Result<(), Violation> {
+fn a_step_forward_beside_a_silent_retired_node_stops_no_clock() -> Result<(), Violation> {
     let shape = Shape { regions: 3, stock_masters: true, wan_delay: ms(30), ..Shape::default() };
     let mut bank = Bank::open(shape, None)?;
     bank.world.inject(Fault::AddNode { region: 1 });
