@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use meridian_model::*;
 use meridian_sim::{Cut, Fault, Loss, Shape, Violation};
+use meridian_time::Span;
 
 use crate::bank::{Bank, ms, read};
 
