@@ -129,6 +129,7 @@ impl Master {
             is_live: live.is_some(),
             is_quiet: live.is_none() && is_ready,
             has_served: self.has_served(),
+            is_stepping: self.source.is_stepping(now),
             floor: self.floor(),
             restarted: self.durable.1,
             blindness: self.source.blindness(now),

@@ -73,18 +73,22 @@ impl Region {
         agreed_offset(self.live().map(|it| it.status.offset), self.liars)
     }
 
-    /// The time and the offset of a quorum of live masters that are all near one of them, and so near an honest one.
-    pub fn kept(&self, by_offset_too: bool) -> Option<(Interval, Span)> {
-        let live = || self.live().filter_map(|it| Some((it.time?, it.status.offset)));
-        let groups = live().map(|(time, offset)| {
-            let is_with = |it: &(Interval, Span)| {
-                is_near(it.0, time) && (!by_offset_too || (it.1 - offset).abs() <= UNSEEN_MAX)
-            };
-            Vec::from_iter(live().filter(is_with))
-        });
+    /// The time of a quorum of live masters that are all near one of them, and so near an honest one. Also those masters.
+    pub fn kept(&self, by_offset_too: bool) -> Option<(Interval, Vec<&Report>)> {
+        let is_with = |a: &Report, b: &Report| {
+            a.time.zip(b.time).is_some_and(|it| is_near(it.0, it.1))
+                && (!by_offset_too || (a.status.offset - b.status.offset).abs() <= UNSEEN_MAX)
+        };
+        let groups = self.live().map(|a| Vec::from_iter(self.live().filter(|b| is_with(a, b))));
         let group = groups.max_by_key(Vec::len)?;
-        let time = agreed_by(self.quorums.time, &Vec::from_iter(group.iter().map(|it| it.0)))?;
-        Some((time, agreed_offset(group.iter().map(|it| it.1), self.liars)))
+        let times = Vec::from_iter(group.iter().filter_map(|it| it.time));
+        Some((agreed_by(self.quorums.time, &times)?, group))
+    }
+
+    /// Whether a quorum has clocks that ran on, and that are still near each other.
+    pub fn has_witnesses(&self) -> bool {
+        let times = || self.reports.iter().filter_map(|it| Some(it.witness?.time));
+        times().any(|a| times().filter(|&b| is_near(a, b)).count() >= self.quorums.time)
     }
 
     pub fn is_all_heard(&self) -> bool {

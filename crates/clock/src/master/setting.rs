@@ -11,6 +11,7 @@ use super::line::Line;
 use super::peers::Region;
 use super::source::UNSEEN_MAX;
 use super::{AHEAD, Master, NEAR, Stage, is_near};
+use crate::agreement::agreed_offset;
 use crate::estimate::{gap, is_narrow, overlap};
 use crate::message::{Report, Witness};
 use crate::planted::Mistake;
@@ -27,11 +28,28 @@ const WAIT_MAX: Span = Span::from_secs(6);
 pub(super) struct Proposal {
     pub time: Estimate,
     offset: Span,
-    /// How far the offset may be from the right one.
-    error: Span,
+    /// See [`Report::spread`].
+    spread: (Span, Span),
     /// The time of the far region that it follows.
     far: Option<Estimate>,
     is_restart: bool,
+    /// How many masters must be near it.
+    needs: Option<usize>,
+}
+
+impl Proposal {
+    /// It takes over the doubts of those whom it follows.
+    fn after<'a>(mut self, followed: impl IntoIterator<Item = &'a Report>, within: Span) -> Self {
+        let error = self.spread;
+        for it in followed {
+            let by = it.status.offset - self.offset;
+            if by.abs() <= within {
+                self.spread.0 = self.spread.0.max(error.0 + it.spread.0 - by);
+                self.spread.1 = self.spread.1.max(error.1 + it.spread.1 + by);
+            }
+        }
+        self
+    }
 }
 
 impl Master {
@@ -44,8 +62,8 @@ impl Master {
         if let Some(proposal) = self.proposal {
             let time = proposal.time.project(now);
             let near = regions[0].count(|it| it.time.is_some_and(|it| is_near(it, time)));
-            if near >= regions[0].quorums.time {
-                return self.set_clock(proposal, &regions[0], now);
+            if near >= proposal.needs.unwrap_or(regions[0].quorums.time) {
+                return self.set_clock(proposal, now);
             }
         }
         self.wish = None;
@@ -57,18 +75,10 @@ impl Master {
         self.proposal = proposal.ok().or(self.proposal);
     }
 
-    fn set_clock(&mut self, proposal: Proposal, ours: &Region, now: Monotonic) {
+    fn set_clock(&mut self, proposal: Proposal, now: Monotonic) {
         let time = proposal.time.project(now).middle();
         self.line = Some(Line::new(now, time));
-        // We take over the doubts of those whom we follow.
-        let followed = ours.reports.iter().filter(|it| {
-            (it.is_live || it.witness.is_some())
-                && (it.status.offset - proposal.offset).abs() <= NEAR
-        });
-        let widest = followed
-            .fold((Span::ZERO, Span::ZERO), |a, it| (a.0.max(it.spread.0), a.1.max(it.spread.1)));
-        self.source
-            .set_offset(proposal.offset, (widest.0 + proposal.error, widest.1 + proposal.error));
+        self.source.set_offset(proposal.offset, proposal.spread);
         if let Some(far) = proposal.far.filter(|_| self.has_served()) {
             // Our source may have just taken a step that theirs has yet to.
             self.source.keep_covered(far.project(now), now);
@@ -90,37 +100,42 @@ impl Master {
             return Err(Stage::Quiet { left: self.quiet_from - now });
         } else if self.options.has_source && self.source.narrow_time(now).is_none() {
             return Err(Stage::NoSource);
-        } else if let Some((time, offset)) = ours.kept(false) {
+        } else if let Some((time, keepers)) = ours.kept(false) {
+            let offset = agreed_offset(keepers.iter().map(|it| it.status.offset), ours.liars);
             let is_usable = is_narrow(time) || self.explains(time, offset, now);
-            return is_usable.then(|| self.follow(time, offset, now)).ok_or(Stage::NoQuorum);
+            let proposal = self.follow(time, offset, now).after(keepers, NEAR);
+            return is_usable.then_some(proposal).ok_or(Stage::NoQuorum);
         } else if ours.reports.len() < ours.quorums.time {
-            return Err(Stage::NoQuorum);
-        }
-        let witness = self.follow_witness(regions, now);
-        if let Some((time, offset)) = far.iter().find_map(|it| it.kept(true)) {
-            // A witness knows better which steps our sources have taken, unless it was long without them.
-            let has_watched = self.source.blindness(now).is_some_and(|it| it < UNSEEN_MAX);
-            let fits =
-                |it: &(Proposal, bool)| it.1 && has_watched && is_near(it.0.time.interval, time);
-            let far = Some(Estimate { at: now, interval: time, drift: Drift::UNDER_MASTERS });
-            return Ok(witness
-                .filter(fits)
-                .map_or(Proposal { far, ..self.follow(time, offset, now) }, |it| it.0));
-        } else if far.iter().any(|it| it.time().is_some()) {
             return Err(Stage::NoQuorum);
         }
         let is_patient = now < self.started + PATIENCE;
         if is_patient && far.iter().any(|it| it.reports.len() < it.quorums.time) {
             return Err(Stage::NoQuorum);
         }
-        // A witness that we had no reason to expect may have a broken counter, so it is the last resort.
-        match witness {
-            Some((proposal, true)) => Ok(proposal),
-            _ if is_patient && !ours.is_all_heard() => Err(Stage::NoQuorum),
-            witness => match self.agree_to_restart(ours, far) {
+        let witness = self.follow_witness(regions, now);
+        let kept_afar = far.iter().find_map(|it| it.kept(true));
+        // A witness knows best which steps our sources have taken, unless it was long without them.
+        let has_watched = self.source.blindness(now).is_some_and(|it| it < UNSEEN_MAX);
+        if let Some((it, true)) = witness
+            && kept_afar.as_ref().is_none_or(|far| has_watched && is_near(it.time.interval, far.0))
+        {
+            return Ok(it);
+        }
+        let is_stepping = |it: &Region| it.count(|it| it.is_stepping) > it.liars;
+        if self.has_served() && (self.source.is_stepping(now) || regions.iter().any(is_stepping)) {
+            Err(Stage::SourcesStep)
+        } else if let Some((time, keepers)) = kept_afar {
+            let offset = agreed_offset(keepers.iter().map(|it| it.status.offset), ours.liars);
+            let far = Some(Estimate { at: now, interval: time, drift: Drift::UNDER_MASTERS });
+            Ok(Proposal { far, ..self.follow(time, offset, now).after(keepers, UNSEEN_MAX) })
+        } else if is_patient && !ours.is_all_heard() || far.iter().any(|it| it.time().is_some()) {
+            Err(Stage::NoQuorum)
+        } else {
+            match self.agree_to_restart(ours, far) {
                 Ok(floor) => self.restart(ours, floor?, system, now),
-                Err(stage) => witness.map(|it| it.0).ok_or(stage),
-            },
+                // A witness that we had no reason to expect may have a broken counter. Only our own floor would keep order.
+                Err(stage) => witness.filter(|_| far.is_empty()).map(|it| it.0).ok_or(stage),
+            }
         }
     }
 
@@ -142,7 +157,7 @@ impl Master {
             }
         };
         let time = Estimate { at: now, interval, drift: Drift::UNDER_MASTERS };
-        Proposal { time, offset, error, far: None, is_restart: false }
+        Proposal { time, offset, spread: (error, error), far: None, is_restart: false, needs: None }
     }
 
     /// Also whether the witness is what we would expect.
@@ -155,17 +170,19 @@ impl Master {
             .collect();
         let (are_many, are_a_quorum) =
             (witnesses.len() > ours.liars, witnesses.len() >= ours.quorums.time);
+        let have_parted = are_a_quorum && !ours.has_witnesses();
         if let Some(source) = self.source.time(now) {
             witnesses.retain(|&(it, offset)| self.explains(it.time, offset, now));
             let is_shared = |offset: Span| {
-                witnesses.iter().filter(|it| (it.1 - offset).abs() <= UNSEEN_MAX).count()
-                    > ours.liars
+                witnesses.iter().filter(|it| (it.1 - offset).abs() <= NEAR).count() > ours.liars
             };
-            let offset =
-                witnesses.iter().map(|it| it.1).min_by_key(|&it| (!is_shared(it), it.abs()))?;
-            let is_expected =
-                is_shared(offset) || (offset - self.source.offset).abs() <= UNSEEN_MAX;
-            return Some((self.follow(source.shifted(offset), offset, now), is_expected));
+            let is_like_ours = |offset: Span| (offset - self.source.offset).abs() <= NEAR;
+            let offsets = witnesses.iter().map(|it| it.1);
+            let offset = offsets.min_by_key(|&it| (!is_shared(it), !is_like_ours(it), it.abs()))?;
+            let is_expected = (is_shared(offset) || is_like_ours(offset)) && !have_parted;
+            let followed = ours.reports.iter().filter(|it| it.witness.is_some());
+            let proposal = self.follow(source.shifted(offset), offset, now).after(followed, NEAR);
+            return Some((proposal, is_expected));
         }
         let lag = |it: Witness| if are_a_quorum { Span::ZERO } else { it.lag };
         let times = witnesses.iter().map(|&(it, _)| it.time.middle() + lag(it));
@@ -188,6 +205,9 @@ impl Master {
         }
         if self.is_released || reports().all(|it| !it.has_served) {
             return Ok(Ok(floor));
+        }
+        if let Some(region) = regions().find(|it| it.has_witnesses()) {
+            return Err(Stage::WaitsForRegion { region: region.number });
         }
         let lacking = |counts: &dyn Fn(&Report) -> bool| {
             let region = regions().find(|it| !is_enough_to_restart(it, counts))?;
@@ -231,7 +251,7 @@ impl Master {
         let others = ours.reports.split_last().map_or(&[][..], |it| it.1);
         let wishes: Vec<_> = others.iter().filter_map(|it| it.wish).chain([wish]).collect();
         let is_from_source = source.is_some() && by <= Span::ZERO;
-        let shared = wishes.iter().filter(|&&it| is_near(it, wish)).count();
+        let shared = wishes.iter().filter(|&&it| gap(it, wish).is_none()).count();
         // Liars could give us any time below the honest ones, so a source yields only to a median.
         let needed = if is_from_source { 2 * ours.liars + 1 } else { 0 }.max(ours.quorums.time);
         let time = if is_from_source && shared >= ours.quorums.time {
@@ -241,7 +261,9 @@ impl Master {
             let chosen = chosen.filter(|&it| it >= floor && wishes.len() >= needed);
             Interval::point(chosen.ok_or(Stage::NoQuorum)?)
         };
-        Ok(Proposal { is_restart: true, ..self.follow(time, offset, now) })
+        // Two-faced liars could help two smaller quorums to two different times.
+        let needs = (self.has_served() && !self.is_released).then_some(ours.quorums.strong);
+        Ok(Proposal { is_restart: true, needs, ..self.follow(time, offset, now) })
     }
 }
 

@@ -18,6 +18,8 @@ pub const UNSEEN_MAX: Span = Span::from_nanos(4 * ERROR_BOUND_MAX.as_nanos());
 const APART_MAX: Span = Span::from_millis(5_600);
 /// That, and the longest for which a node goes by a cover.
 const KEPT: Span = Span::from_secs(14);
+/// A source that merely runs at a wrong rate seems to take steps up to this.
+const SLIP_MAX: Span = Span::from_millis(1);
 /// Samples are merged for so long, which bounds their number.
 const SLICE: Span = Span::from_millis(250);
 /// A master that has not heard its source for this long says so.
@@ -28,6 +30,7 @@ pub(super) struct Source {
     /// All that it has said since its last step, taken together.
     known: Option<Estimate>,
     last_width: Span,
+    stepped: Option<Monotonic>,
     /// How far the master's time is ahead of the source's.
     pub offset: Span,
     /// The least and the greatest offset that another master may have in its place.
@@ -48,6 +51,7 @@ impl Source {
         let step = both.is_none().then(|| said.middle() - before.middle());
         if let Some(step) = step {
             self.book(step * -1, before.error_bound() + said.error_bound());
+            self.stepped = (step.abs() > SLIP_MAX).then_some(now).or(self.stepped);
         }
         // After a long silence, a step can hide in the drift.
         self.doubt = self.doubt.max(before.width()).min(UNSEEN_MAX);
@@ -112,6 +116,10 @@ impl Source {
                 self.recent.push_back(Estimate { at: now, interval: time, drift });
             }
         }
+    }
+
+    pub fn is_stepping(&self, now: Monotonic) -> bool {
+        self.stepped.is_some_and(|at| (at..at + APART_MAX).contains(&now))
     }
 
     /// Without the offset.

@@ -32,6 +32,7 @@ pub enum Stage {
     Serving,
     Saving,
     NoSource,
+    SourcesStep,
     NoQuorum,
     Quiet {
         left: Span,
@@ -54,6 +55,7 @@ impl fmt::Display for Stage {
             Self::Serving => f.write_str("serves"),
             Self::Saving => f.write_str("waits for its disk"),
             Self::NoSource => f.write_str("waits for its source"),
+            Self::SourcesStep => f.write_str("waits for a step to reach all sources"),
             Self::NoQuorum => f.write_str("waits for a quorum of masters that agree with it"),
             Self::Quiet { left } => write!(f, "waits {left} more, until its old answers are void"),
             Self::BelowFloor { by } => write!(f, "waits {by} more, to pass a time that was used"),

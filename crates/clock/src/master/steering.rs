@@ -30,7 +30,7 @@ impl Master {
         self.absorb(regions, elapsed, now);
         let aim = match self.source.time(now) {
             Some(source) => {
-                quorum.inspect(|&it| self.keep_with(it, ours.offset(), source));
+                ours.kept(false).inspect(|it| self.keep_with(it.0, ours, source));
                 source.middle() + self.source.offset
             }
             None => quorum.filter(|&it| gap(it, clock).is_some()).unwrap_or(clock).middle(),
@@ -64,14 +64,20 @@ impl Master {
     }
 
     /// A source that leaves the time of a quorum has gone wrong unseen, or our counter has.
-    fn keep_with(&mut self, quorum: Interval, their_offset: Span, source: Interval) {
+    fn keep_with(&mut self, quorum: Interval, ours: &Region, source: Interval) {
         let misses = |offset| gap(quorum, source.shifted(offset)).is_some();
-        let offset = self.source.offset;
-        let is_ours_alone = their_offset == Span::ZERO && offset.abs() <= NEAR;
+        let (offset, their_offset) = (self.source.offset, ours.offset());
+        let keeps_source = |it: &&Report| {
+            it.status.offset == Span::ZERO && it.time.is_some_and(|it| gap(it, source).is_none())
+        };
+        let is_ours_alone = their_offset == Span::ZERO
+            && offset.abs() <= NEAR
+            && ours.live().filter(keeps_source).count() >= ours.quorums.time;
         if offset != their_offset && !misses(their_offset) && (misses(offset) || is_ours_alone) {
             self.source.book(their_offset - offset, Span::ZERO);
         } else if misses(offset) {
-            self.source.book(quorum.middle() - source.middle() - offset, Span::ZERO);
+            let aim = source.middle() + offset;
+            self.source.book(aim.clamp(quorum.earliest, quorum.latest) - aim, Span::ZERO);
         }
     }
 

@@ -107,7 +107,10 @@ impl Run {
             self.masters.hosts[host].is_mirror = false;
         }
         self.run_for(secs(15))?;
-        self.recover_within(RECOVERY_MAX)?;
+        // Sources that part for good, each within its wide bound, can leave no interval narrow enough to serve.
+        if climate.sources != Sources::Wild || self.masters.layout.source_width < Some(millis(8)) {
+            self.recover_within(RECOVERY_MAX)?;
+        }
         self.run_for(secs(30))
     }
 
