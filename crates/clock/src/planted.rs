@@ -46,7 +46,7 @@ impl Planted {
             let time = (masters / 2).max(1);
             Quorums { time, strong: time, ..it }
         } else if self.is(Mistake::SmallRestartQuorum) {
-            Quorums { restart: it.time, ..it }
+            Quorums { restart: it.time, strong: it.time, ..it }
         } else {
             it
         }

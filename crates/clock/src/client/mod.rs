@@ -38,7 +38,7 @@ pub const POLL_MAX: Span = Span::from_secs(2);
 
 /// A strong quorum leaves out this much of the covers at each end, which is all of them under honest
 /// sources. A smaller quorum adds as much, so the two still overlap.
-const COVER_SPARED: Span = Span::from_millis(2);
+const COVER_SPARED: Span = Span::from_millis(3);
 /// An agreement is fresh for a window and this long.
 const FRESH: Span = Span::from_millis(300);
 

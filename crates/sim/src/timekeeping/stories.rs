@@ -30,14 +30,16 @@ fn seeds_keep_order_and_truth_and_recover() {
 #[test]
 fn seeds_catch_each_planted_mistake() {
     let ours = ["liar-filter", "slewing"].map(|name| (name, name.parse().unwrap()));
-    for (name, safeguard) in Safeguard::OF_MASTERS.into_iter().chain(ours) {
+    // The quorum for a restart has a story of its own.
+let drawn = Safeguard::OF_MASTERS.into_iter().filter(|it| it.0 != "restart-quorum");
+for (name, safeguard) in drawn.chain(ours) {
         let options = Options { without: Some(safeguard), trace: 0 };
         let is_wrong = |&seed: &u64| {
             run_timekeeping(seed, options).violation.is_some_and(|it| it.check == Check::Clock)
         };
         let seed = (0..1_000).find(is_wrong);
         eprintln!("without {name}: seed {seed:?}");
-        assert!(seed.is_some() || name == "restart-quorum", "1,000 seeds passed without {name}");
+        assert!(seed.is_some(), "1,000 seeds passed without {name}");
     }
 }
 
@@ -109,7 +111,7 @@ fn a_step_costs_no_pause_and_is_absorbed() -> Ending {
         run.step_sources(0..5 * regions, millis(by));
         run.run_for(secs(10))?;
         assert!((run.offset() + millis(by)).abs() < millis(2), "{}", run.offset());
-        assert!(run.widest_cover() < if regions == 1 { millis(1) } else { millis(6) });
+        assert!(run.widest_cover() < if regions == 1 { millis(1) } else { millis(10) });
         run.run_for(secs(520))?;
         assert_eq!(run.offset(), Span::ZERO);
         assert!(run.read(0).unwrap().interval.contains(run.now() + millis(by)));
@@ -123,7 +125,7 @@ fn a_step_is_not_absorbed_until_the_last_region_has_seen_it() -> Ending {
     let mut run = begin(3, true, None)?;
     run.step_sources(0..10, secs(-1));
     run.run_for(secs(600))?;
-    assert!((run.offset() - secs(1)).abs() < millis(1) && run.widest_cover() < millis(6));
+    assert!((run.offset() - secs(1)).abs() < millis(1) && run.widest_cover() < millis(10));
     run.step_sources(10..15, secs(-1));
     run.run_for(secs(100))?;
     assert!(run.offset() < millis(992), "{}", run.offset());
@@ -134,7 +136,7 @@ fn a_step_is_not_absorbed_until_the_last_region_has_seen_it() -> Ending {
 #[test]
 fn the_cover_costs_nothing_in_one_region_until_two_of_five_masters_are_bad() -> Ending {
     let mut run = begin(1, true, None)?;
-    for (host, most) in [(0, millis(1)), (1, millis(9))] {
+    for (host, most) in [(0, millis(1)), (1, millis(13))] {
         run.masters.stop(host);
         run.run_for(secs(2))?;
         assert!(run.widest_cover() < most, "{}", run.widest_cover());
@@ -225,7 +227,7 @@ fn a_power_cut_under_honest_sources_ends_within_15_s_and_books_nothing() -> Endi
         run.run_for(secs(15))?;
         run.recover_within(millis(100))?;
         run.run_for(secs(8))?;
-        assert!(run.widest_cover() < millis(6));
+        assert!(run.widest_cover() < millis(10));
     }
     Ok(())
 }
