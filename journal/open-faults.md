@@ -8,7 +8,6 @@ None of these has been tried.
 
 - A successor that has lost its disk [is not waited for](bugs/drained-tellers.md#what-is-left) while a file from before its time is open.
 - A leader that misses a breach takes transfers until a follower has applied it.
-- In a model, a write-off [says that it loses nothing](bugs/harmless-write-offs.md) after a sole survivor was put back, and the returned voters backed it. The simulator did not show that.
 - A late note may still [count twice](bugs/late-draw-counted-twice.md), and cause a wrong decline, if two draws share its timestamp or a second write-off comes early.
 - After two write-offs, what was still reserved for a voided hold [may be captured](bugs/voided-hold-came-back.md).
 - Two forgone shares of one hold would wrap the sum of its draws, and could open it again. That seems to take three write-offs.

@@ -27,7 +27,7 @@ In each row, every node that runs has the same disk, memory and messages in both
 |---|---|---|
 | B reboots beside a dead A, and is released or trusted. | B's whole volume was put back, its host gave no signal, and no master remembers. Or a whole sector is gone just where the last frame began. | `a_release_of_a_volume_that_was_put_back…`, `a_trusted_disk_that_is_put_back…` |
 | B is paused, and A dies. | A and B confirmed a transfer, and B's memory was put back with no signal. C heard nothing of that time. | `a_restore_that_neither_host_nor_peer_reports…` |
-| For A: B and C are dead, and are written off. For B and C: they were paused, and A is dead. | B and C were only paused or cut off. Each side goes on, as it must in its own safe run. A clone that takes a write-off while its original is paused is the same. | `voters_that_are_written_off_while_only_paused…` |
+| For A: B and C are dead, and are written off. For B and C: they were paused, and A is dead. | B and C were only paused or cut off. Each side goes on, as it must in its own safe run. A clone that takes a write-off while its original is paused is the same. | `live_voters_that_are_written_off…` |
 
 For the second, [0.1.0 guessed from clocks](../restores-by-evidence.md), and a host that sets the counter forward defeats any such guess.
-For the third, leases would have B and C stop when they lose a third party that the write-off can reach. They would then also stop whenever that party and A are down, although they are a majority.
+For the third, [the time masters now stop B and C](../masters-as-a-fence.md), unless most of those know nothing.

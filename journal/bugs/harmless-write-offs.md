@@ -19,7 +19,8 @@ To refuse a sound cursor costs a second reading. To take a lost one is a wrong a
 The assertion went with the fix. It had also failed beside that model's trial of `FINISHES`, which the product does not have either.
 
 **What stays of it.** Release 0.3.0 also said "lose nothing" for one of two voters. That write-off now says what it depends on, and needs `--accept-data-loss`, which is the cost.
-In the third run the command still says "lose nothing", and wants no flag, although cursors are refused.
-`known_bug_a_write_off_calls_voters_intact_that_are_back_on_their_old_hosts` shows that.
 
-**The tests** are `only_more_than_half_of_the_voters…` and `a_write_off_that_is_said_to_lose_nothing_logs…`. `known_bug_a_write_off_that_loses_nothing_ends_a_feed` shows the bug.
+**The verdict itself has gone too.** The command always says on what its "lose nothing" depends. A voter counts as intact only if its masters have heard of no later state of its disk, which shows the first and third runs.
+We kept the write-off without the flag for more than half of such voters. It then rests on the same evidence as a `release`, and scripts that end a wait in this way keep working.
+
+**The tests** are `only_more_than_half_of_the_voters…`, `a_write_off_calls_no…` and `a_write_off_that_is_said_to_lose_nothing_logs…`. `known_bug_a_write_off_that_loses_nothing_ends_a_feed` shows the bug.

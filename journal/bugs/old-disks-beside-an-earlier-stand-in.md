@@ -13,5 +13,4 @@ The three served as the group, and spent the same money again. B was only droppe
 
 **The test** is `a_voter_and_a_relieved_one_that_are_put_back_do_not_pay_twice` in `sim/tests/membership/missed_moves.rs`.
 
-**What is left.** Masters forget a disk's age when they reboot. If all have, the three see just what they would after a power cut at the time of the backup.
-`known_bug_rebooted_masters_let_a_voter_and_a_relieved_one_pay_twice` shows it.
+**What was left.** Masters forgot a disk's age when they rebooted. [They now save it](../masters-as-a-fence.md), and `rebooted_masters_let_no_voter_and_relieved_one_pay_twice` shows that.

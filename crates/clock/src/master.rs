@@ -4,6 +4,8 @@
 //! Invariant, unless it is told to lie: true time was within the stated bound of `receive` when the
 //! request arrived, and of `transmit` at a moment before the answer left.
 
+use std::collections::BTreeMap;
+
 use meridian_time::{Interval, LineId, Monotonic, Reminder, Span};
 
 use crate::ntp::{self, Datagram, Dropped, Key, Mode, Packet, Reject, WireSpan, WireTime};
@@ -42,8 +44,9 @@ pub struct Master {
     faults: Faults,
     counts: Counts,
     unsaved: Option<reminders::Record>,
-    /// The last records of the counts that go to the disk, and whether each is yet to be taken.
-    on_disk: [(reminders::RecordBytes, bool); Reminder::ON_DISK.len()],
+    /// The last records of the counts that go to the disk, by place.
+    on_disk: BTreeMap<usize, reminders::RecordBytes>,
+    due_on_disk: Option<reminders::Record>,
     answered: u64,
     dropped: Dropped,
 }
@@ -74,11 +77,9 @@ impl Master {
         self.unsaved.take()
     }
 
-    /// A changed record that is to outlast a reboot too, with its offset in that file.
+    /// To be taken after each answer: a changed record that is to outlast a reboot too, with its offset in that file.
     pub fn take_disk_record(&mut self) -> Option<reminders::Record> {
-        let (place, it) = self.on_disk.iter_mut().enumerate().find(|it| it.1.1)?;
-        it.1 = false;
-        Some((place * reminders::RECORD_BYTES, it.0))
+        self.due_on_disk.take()
     }
 
     /// A reference takes a new name with each new time, so that two like answers with one name show
@@ -138,8 +139,10 @@ impl Master {
         self.unsaved = Some(reminders::record(answer.id, answer.count));
         let lasting = ceiling.unwrap_or(answer);
         let record = reminders::record(lasting.id, lasting.count).1;
-        if let Some(place) = lasting.place_on_disk().filter(|&it| self.on_disk[it].0 != record) {
-            self.on_disk[place] = (record, true);
+        if let Some(place) = lasting.place_on_disk()
+            && self.on_disk.insert(place, record) != Some(record)
+        {
+            self.due_on_disk = Some((place * reminders::RECORD_BYTES, record));
         }
         reminders::encode_answer(answer, self.key.as_ref())
     }

@@ -44,8 +44,15 @@ impl Lane {
         }
     }
 
-    pub fn begin_turn(&mut self, reading: Reading) {
+    pub fn is_fenced(&self) -> bool {
+        self.turn.rollback_evidence.fences(self.turn.config.topology.epoch, self.turn.counter())
+    }
+
+    pub fn begin_turn(&mut self, mut reading: Reading) {
         let passed = self.turn.begin(reading);
+        if self.is_fenced() {
+            reading.interval = Err(meridian_time::ClockRefusal::Unsynchronised);
+        }
         self.peers.begin_turn(passed);
         self.order.begin_turn(&mut self.turn, &self.peers, reading);
         self.turn.batching.begin_turn(self.turn.now, self.order.clock, reading.load);

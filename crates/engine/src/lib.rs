@@ -36,7 +36,7 @@ pub use meridian_protocol::batching::Period;
 pub use meridian_protocol::ports::{self, *};
 pub use meridian_protocol::sizes::FRAME_BYTES_MAX;
 pub use meridian_protocol::timing::{
-    LEADERLESS, LOGGED_AHEAD_MAX, PROVED_SAVING, SAVING_LATE, STAMP_AHEAD_MAX,
+    LEADERLESS, LOGGED_AHEAD_MAX, PROVED_SAVING, SAVING_LATE, STAMP_AHEAD_MAX, UNASKED_MAX,
 };
 #[cfg(feature = "sabotage")]
 use meridian_protocol::wire;

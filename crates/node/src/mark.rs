@@ -15,7 +15,7 @@ use arc_swap::ArcSwap;
 use meridian_cluster::ClusterFile;
 use meridian_engine::{ProvedPast, RollbackEvidence};
 use meridian_model::NodeId;
-use meridian_store::{Mark, Remembered, Rememberers, Store, Unproved};
+use meridian_store::{Epochs, Mark, Remembered, Rememberers, Store, Unproved};
 use meridian_time::{Generation, Monotonic, Reminder, Span};
 use meridian_timekeeper::{Reminding, random, shared_memory::open};
 use parking_lot::Mutex;
@@ -80,7 +80,7 @@ impl MarkFile {
         };
         let (past, masters) = (mark.past_or(on_disk), rememberers(cluster, me));
         let mut remembered =
-            Remembered::new((&cluster.id, me), cluster.epoch, past, masters, random());
+            Remembered::new((&cluster.id, me), epochs(cluster), past, masters, random());
         remembered.note_offset(offset(cluster));
         let taken = Self {
             file,
@@ -98,7 +98,7 @@ impl MarkFile {
     pub fn follow(&self, cluster: &ClusterFile, me: NodeId) {
         self.remember(|it| {
             it.note_offset(offset(cluster));
-            it.follow(cluster.epoch, rememberers(cluster, me));
+            it.follow(epochs(cluster), rememberers(cluster, me));
         });
     }
 
@@ -168,7 +168,7 @@ impl MarkFile {
 }
 
 impl Reminding for MarkFile {
-    fn reminders(&self, now: Monotonic) -> Option<([Reminder; 4], Vec<String>)> {
+    fn reminders(&self, now: Monotonic) -> Option<(Vec<Reminder>, Vec<String>)> {
         self.remember(|it| Some((it.reminders(now)?, it.masters.names.clone())))
     }
 
@@ -181,11 +181,14 @@ fn offset(cluster: &ClusterFile) -> Span {
     Span::from_secs(cluster.settings.time_offset_s.into())
 }
 
+fn epochs(cluster: &ClusterFile) -> Epochs {
+    Epochs { newest: cluster.epoch, write_off: cluster.last_write_off(cluster.epoch) }
+}
+
 fn rememberers(cluster: &ClusterFile, me: NodeId) -> Rememberers {
-    let node = &cluster.nodes[usize::from(me)];
-    let masters = cluster.masters_to_ask(node.region);
-    let masters = masters.filter(|it| !it.external && it.machine != node.machine);
-    Rememberers::new(masters.map(|it| it.name.clone()).collect(), cluster.settings.liars as usize)
+    let masters = cluster.masters_to_ask(cluster.nodes[usize::from(me)].region);
+    let (stock, own): (Vec<_>, Vec<_>) = masters.partition(|it| it.external);
+    Rememberers::new(own.iter().map(|it| it.name.clone()).collect(), stock.len())
 }
 
 fn since_1970(time: SystemTime) -> Duration {

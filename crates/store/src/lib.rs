@@ -56,7 +56,7 @@ pub use folder::Label;
 pub use host::{Access, File, Host, Kind};
 pub use log::LogPosition;
 pub use mark::{Mark, Unproved};
-pub use remembered::{Remembered, Rememberers};
+pub use remembered::{Epochs, Remembered, Rememberers};
 pub use restored::RestoreRecord;
 pub use runs::Offer;
 pub use space::{Space, log_bytes_within};

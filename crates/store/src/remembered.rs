@@ -9,11 +9,14 @@
 //!   A master that has rebooted tells back a ceiling over all nodes' times.
 //! - The time offset, under another id of the whole cluster. A node with a lower one may be below a time that was told.
 //!
-//! One master is believed, since a lie costs only a wait.
+//! One master is believed on those, since a lie costs only a start's wait.
+//!
+//! They also keep the epoch of the last write-off, which stops a node that runs and lacks it. A lie would stop every
+//! node, so a majority outvotes it. A node that has been paused needs a majority's word too: see `models/fence.pml`.
 
 use std::collections::BTreeMap;
 
-use meridian_engine::{ProvedPast, RollbackEvidence};
+use meridian_engine::{ProvedPast, RollbackEvidence, UNASKED_MAX};
 use meridian_model::NodeId;
 use meridian_time::{Monotonic, Reminder, Span, Timestamp};
 
@@ -21,8 +24,9 @@ use meridian_time::{Monotonic, Reminder, Span, Timestamp};
 const ASKING: Span = Span::from_millis(100);
 /// A master that has rebooted is told again this soon.
 const TELLING: Span = Span::from_secs(1);
+const _: () = assert!(2 * TELLING.as_nanos() < UNASKED_MAX.as_nanos());
 /// The subjects of the first node's counts.
-const WHOLE_AT: u32 = 1;
+const WHOLE_AT: u32 = Reminder::WHOLE_AT.start;
 const SAVED_TIME: u32 = Reminder::SAVED_TIMES.start;
 const _: () = assert!(SAVED_TIME + (NodeId::MAX as u32) < Reminder::SAVED_TIMES.end);
 
@@ -35,18 +39,30 @@ pub struct Rememberers {
 }
 
 impl Rememberers {
-    /// `names` are the masters on other machines that take reminders, which a stock NTP server does not.
-    /// If the `liars` could be all of them, the node does without. It still tells them, since other nodes may go by them.
-    pub fn new(names: Vec<String>, liars: usize) -> Self {
-        let enough = (liars + 1).max(2);
-        let fewest = if names.len() < enough { 0 } else { (names.len() - liars).min(enough) };
-        Self { fewest, names }
+    /// `names` are the region's masters that take reminders, and `stock` counts the NTP servers that do not.
+    /// A node goes by as many answers as any majority of them all would give.
+    pub fn new(names: Vec<String>, stock: usize) -> Self {
+        let majority = (names.len() + stock) / 2 + 1;
+        Self { fewest: majority.saturating_sub(stock).min(names.len()), names }
     }
+}
+
+/// What a node tells its masters of its cluster file.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Epochs {
+    pub newest: u32,
+    /// That of its last write-off, or 0.
+    pub write_off: u32,
 }
 
 pub struct Remembered {
     pub masters: Rememberers,
     epoch: Count,
+    write_off: Count,
+    /// The first round since the process last stood still.
+    woke_in: Option<u64>,
+    /// The write-off that the masters last stopped this node for. A lane goes on only once it has that file too.
+    stopped_for: u32,
     whole_at: Count,
     whole_at_start: u64,
     time: Count,
@@ -57,22 +73,25 @@ pub struct Remembered {
     first_round: u64,
     round: u64,
     asked_at: Option<Monotonic>,
+    is_due: bool,
 }
 
 impl Remembered {
     /// `saved` is the proof that the start goes by.
     pub fn new(
         (cluster_id, me): (&str, NodeId),
-        epoch: u32,
+        epochs: Epochs,
         saved: ProvedPast,
         masters: Rememberers,
         random: u64,
     ) -> Self {
-        let id = u64::from(crc32fast::hash(cluster_id.as_bytes()));
-        let count = |subject: u32, own| Count::new(id + (u64::from(subject) << 32), own);
+        let count = |subject: u32, own| Count::new(Reminder::id(cluster_id, subject), own);
         Self {
             masters,
-            epoch: count(Reminder::EPOCH, epoch.into()),
+            epoch: count(Reminder::EPOCH, epochs.newest.into()),
+            write_off: count(Reminder::WRITE_OFF, epochs.write_off.into()),
+            woke_in: None,
+            stopped_for: 0,
             whole_at: count(WHOLE_AT + u32::from(me), nanos(saved.whole_at)),
             whole_at_start: nanos(saved.whole_at),
             time: count(SAVED_TIME + u32::from(me), nanos(saved.time)),
@@ -81,16 +100,40 @@ impl Remembered {
             first_round: random >> 1,
             round: random >> 1,
             asked_at: None,
+            is_due: true,
         }
     }
 
     /// For a new cluster file.
-    pub fn follow(&mut self, epoch: u32, masters: Rememberers) {
-        self.epoch.own = self.epoch.own.max(epoch.into());
-        for it in [&mut self.epoch, &mut self.whole_at, &mut self.time, &mut self.offset] {
-            it.tally(&masters);
+    pub fn follow(&mut self, epochs: Epochs, masters: Rememberers) {
+        if self.may_be_written_off() {
+            self.stopped_for = epochs.write_off;
         }
-        (self.masters, self.asked_at) = (masters, None);
+        self.epoch.own = self.epoch.own.max(epochs.newest.into());
+        self.write_off.own = self.write_off.own.max(epochs.write_off.into());
+        self.counts().into_iter().for_each(|it| it.tally(&masters));
+        (self.masters, self.is_due) = (masters, true);
+    }
+
+    fn counts(&mut self) -> [&mut Count; 5] {
+        let Self { epoch, whole_at, time, offset, write_off, .. } = self;
+        [epoch, whole_at, time, offset, write_off]
+    }
+
+    /// Each master's newest round, if it did or did not name a write-off in it that we lack.
+    fn rounds_that(&self, name_one: bool) -> impl Iterator<Item = u64> {
+        let heard = self.masters.names.iter().filter_map(|name| self.write_off.heard.get(name));
+        heard.filter(move |it| (it.1 > self.write_off.own) == name_one).map(|it| it.0)
+    }
+
+    /// Whether something has raised that doubt, and no majority has answered against it since.
+    fn may_be_written_off(&self) -> bool {
+        // The others' answers to the same round may be on their way.
+        let named = self.rounds_that(true).max().map(|it| it - 1);
+        let is_outvoted = |since| {
+            self.rounds_that(false).filter(|&it| it >= since).count() >= self.masters.fewest
+        };
+        named.max(self.woke_in).is_some_and(|since| !is_outvoted(since))
     }
 
     pub fn note_saved(&mut self, proof: ProvedPast) {
@@ -102,7 +145,7 @@ impl Remembered {
     pub fn note_offset(&mut self, offset: Span) {
         let offset = nanos(Timestamp::ZERO + offset);
         if offset > self.offset.own {
-            (self.offset, self.asked_at) = (Count::new(self.offset.id, offset), None);
+            (self.offset, self.is_due) = (Count::new(self.offset.id, offset), true);
         }
     }
 
@@ -123,7 +166,10 @@ impl Remembered {
         });
         RollbackEvidence {
             newest_epoch: epoch.map(|it| it.try_into().unwrap_or(u32::MAX)),
-            masters_remember: self.masters.fewest > 0,
+            // A lone master may have been put back with the nodes that ask it.
+            masters_remember: self.masters.fewest > 0 && self.masters.names.len() > 1,
+            least_epoch: if self.may_be_written_off() { u32::MAX } else { self.stopped_for },
+            asked_at: self.asked_at.filter(|_| self.masters.fewest > 0),
             round_asked: self.round - self.first_round,
             round_answered: self.epoch.last_round.map_or(0, |it| it - self.first_round),
             may_be_rewound: whole_at.is_none_or(|it| it > self.whole_at.own),
@@ -135,26 +181,31 @@ impl Remembered {
     }
 
     /// Those for each of the masters, if they are due.
-    pub fn reminders(&mut self, now: Monotonic) -> Option<[Reminder; 4]> {
-        let (counts, names) =
-            ([&self.epoch, &self.whole_at, &self.time, &self.offset], &self.masters.names);
+    pub fn reminders(&mut self, now: Monotonic) -> Option<Vec<Reminder>> {
+        let masters = self.masters.names.len();
         // The few that answer first may be those that have forgotten.
-        let has_all = counts.iter().all(|it| it.answers == names.len());
-        let period = if has_all { TELLING } else { ASKING };
-        let is_early =
-            self.asked_at.is_some_and(|then| (Span::ZERO..period).contains(&(now - then)));
-        if is_early || names.is_empty() {
+        let has_all = self.counts().iter().all(|it| it.answers == masters);
+        let is_in_doubt = self.may_be_written_off() || self.rounds_that(true).next().is_some();
+        let period = if has_all && !is_in_doubt { TELLING } else { ASKING };
+        let unasked = self.asked_at.map(|then| now - then);
+        let is_early = !self.is_due && unasked.is_some_and(|it| (Span::ZERO..period).contains(&it));
+        if is_early || masters == 0 {
             return None;
         }
-        (self.round, self.asked_at) = (self.round + 1, Some(now));
-        Some(counts.map(|it| Reminder { id: it.id, count: it.own, round: self.round }))
+        let round = self.round + 1;
+        (self.round, self.asked_at, self.is_due) = (round, Some(now), false);
+        if unasked > Some(UNASKED_MAX) {
+            self.woke_in = Some(round);
+        }
+        Some(self.counts().map(|it| Reminder { id: it.id, count: it.own, round }).into())
     }
 
     pub fn hear(&mut self, master: &str, Reminder { id, count, round }: Reminder) {
         let is_lost = id == self.time.id && count > self.time.own;
         let is_outdated = id == self.offset.id && count < self.offset.own;
-        let counts = [&mut self.epoch, &mut self.whole_at, &mut self.time, &mut self.offset];
-        if let Some(it) = counts.into_iter().find(|it| it.id == id)
+        let Self { epoch, whole_at, time, offset, write_off, .. } = self;
+        if let Some(it) =
+            [epoch, whole_at, time, offset, write_off].into_iter().find(|it| it.id == id)
             && (self.first_round + 1..=self.round).contains(&round)
             && !is_outdated
         {
@@ -216,15 +267,69 @@ mod tests {
     }
 
     fn start(masters: &[&str], random: u64) -> Remembered {
-        let masters = Rememberers::new(masters.iter().map(|&it| it.into()).collect(), 1);
-        Remembered::new(("ours", 0), 1, whole_at(5), masters, random)
+        let masters = Rememberers::new(masters.iter().map(|&it| it.into()).collect(), 0);
+        Remembered::new(
+            ("ours", 0),
+            Epochs { newest: 1, write_off: 0 },
+            whole_at(5),
+            masters,
+            random,
+        )
+    }
+
+    fn ask(it: &mut Remembered, now: Span) -> [Reminder; 5] {
+        it.reminders(Monotonic::ZERO + now).unwrap().try_into().unwrap()
+    }
+
+    /// Those that it names answer with that write-off.
+    fn answer(it: &mut Remembered, question: Reminder, masters: &[&str], count: u64) {
+        masters.iter().for_each(|master| it.hear(master, Reminder { count, ..question }));
+    }
+
+    fn is_fenced(it: &Remembered, epoch: u32, now: Span) -> bool {
+        it.rollback_evidence(false).fences(epoch, Monotonic::ZERO + now)
+    }
+
+    #[test]
+    fn one_master_that_names_a_write_off_stops_a_node_unless_a_majority_outvotes_it() {
+        let mut it = start(&["a", "b", "c"], 0);
+        for (second, others, stops) in
+            [(0, &["b", "c"][..], false), (1, &["b"], false), (2, &["b"], true), (3, &["c"], false)]
+        {
+            let [.., question] = ask(&mut it, TELLING * second);
+            answer(&mut it, question, others, 0);
+            answer(&mut it, question, &["a"], 2);
+            assert_eq!(is_fenced(&it, 1, TELLING * second), stops, "at {second} s");
+        }
+    }
+
+    #[test]
+    fn a_node_that_was_written_off_goes_on_only_in_lanes_that_have_the_file() {
+        let mut it = start(&["a", "b", "c"], 0);
+        let [.., question] = ask(&mut it, Span::ZERO);
+        answer(&mut it, question, &["a", "b"], 2);
+        assert!(is_fenced(&it, 1, Span::ZERO));
+        it.follow(Epochs { newest: 2, write_off: 2 }, it.masters.clone());
+        assert_eq!([1, 2].map(|epoch| is_fenced(&it, epoch, Span::ZERO)), [true, false]);
+    }
+
+    #[test]
+    fn after_a_pause_only_a_majoritys_answers_to_new_questions_let_a_node_go_on() {
+        let (mut it, woken) = (start(&["a", "b", "c"], 0), UNASKED_MAX + ASKING);
+        let [.., before] = ask(&mut it, Span::ZERO);
+        assert_eq!([UNASKED_MAX, woken].map(|now| is_fenced(&it, 1, now)), [false, true]);
+        let [.., after] = ask(&mut it, woken);
+        answer(&mut it, before, &["a", "b", "c"], 0);
+        answer(&mut it, after, &["a"], 0);
+        assert!(is_fenced(&it, 1, woken));
+        answer(&mut it, after, &["c"], 0);
+        assert!(!is_fenced(&it, 1, woken));
     }
 
     #[test]
     fn only_answers_to_this_process_count_and_one_master_that_remembers_is_enough() {
         let [mut first, mut second] = [1_000, 2_000].map(|it| start(&["a", "b", "c"], it));
-        let [[old, ..], [epoch, ..]] =
-            [&mut first, &mut second].map(|it| it.reminders(Monotonic::ZERO).unwrap());
+        let [[old, ..], [epoch, ..]] = [&mut first, &mut second].map(|it| ask(it, Span::ZERO));
         ["a", "b", "c"].iter().for_each(|master| second.hear(master, old));
         second.hear("a", epoch);
         assert_eq!(second.rollback_evidence(false).newest_epoch, None);
@@ -239,7 +344,7 @@ mod tests {
         let mut it = start(&["a", "b", "c"], 1_000);
         for (second, masters, answered) in [(0, &["a", "b"][..], 1), (1, &["a"], 1), (2, &["c"], 2)]
         {
-            let [epoch, ..] = it.reminders(Monotonic::ZERO + TELLING * second).unwrap();
+            let [epoch, ..] = ask(&mut it, TELLING * second);
             masters.iter().for_each(|master| it.hear(master, epoch));
             assert_eq!(it.rollback_evidence(false).round_answered, answered);
         }
@@ -248,7 +353,7 @@ mod tests {
     #[test]
     fn a_disk_may_be_rewound_until_it_has_saved_what_the_masters_remember() {
         let mut it = start(&["a", "b", "c"], 0);
-        let [_, told, ..] = it.reminders(Monotonic::ZERO).unwrap();
+        let [_, told, ..] = ask(&mut it, Span::ZERO);
         ["a", "b"].iter().for_each(|master| it.hear(master, Reminder { count: 9, ..told }));
         for (saved, is_rewound, has_caught_up) in [(5, true, false), (9, false, true)] {
             it.note_saved(whole_at(saved));
@@ -259,8 +364,9 @@ mod tests {
 
     #[test]
     fn masters_that_are_too_few_to_go_by_are_still_told() {
-        let mut it = start(&["a"], 0);
-        let [epoch, ..] = it.reminders(Monotonic::ZERO).unwrap();
+        let mut it = start(&[], 0);
+        it.follow(Epochs::default(), Rememberers::new(vec!["a".into()], 2));
+        let [epoch, ..] = ask(&mut it, Span::ZERO);
         it.hear("a", Reminder { count: 4, ..epoch });
         let evidence = it.rollback_evidence(false);
         assert_eq!((evidence.newest_epoch, evidence.masters_remember), (Some(0), false));

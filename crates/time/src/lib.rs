@@ -243,14 +243,26 @@ pub struct Reminder {
 }
 
 impl Reminder {
-    /// The low half of an id names the cluster, and the high half a subject. These three are of the whole cluster.
+    /// The low half of an id names the cluster, and the high half a subject. These four are of the whole cluster.
     pub const EPOCH: u32 = 0;
     pub const OFFSET: u32 = 1 << 31;
     /// No node tells this one. A master keeps it above all the saved times that it has heard of.
     pub const TIME_CEILING: u32 = Self::OFFSET + 1;
-    pub const ON_DISK: [u32; 3] = [Self::EPOCH, Self::OFFSET, Self::TIME_CEILING];
+    /// The epoch of the last write-off.
+    pub const WRITE_OFF: u32 = Self::OFFSET + 2;
+    const OF_THE_CLUSTER: [u32; 4] =
+        [Self::EPOCH, Self::OFFSET, Self::TIME_CEILING, Self::WRITE_OFF];
+    /// The last time at which all of a node's replicas had rejoined, by its number.
+    pub const WHOLE_AT: Range<u32> = 1..(1 << 16) + 1;
     /// Each node's saved time, by its number.
     pub const SAVED_TIMES: Range<u32> = 2 << 16..3 << 16;
+
+    /// What the command that writes nodes off tells the masters, with its epoch as the count.
+    pub const OF_A_WRITE_OFF: [u32; 2] = [Self::EPOCH, Self::WRITE_OFF];
+
+    pub fn id(cluster: &str, subject: u32) -> u64 {
+        u64::from(subject) << 32 | u64::from(crc32fast::hash(cluster.as_bytes()))
+    }
 
     pub fn subject(self) -> u32 {
         (self.id >> 32) as u32
@@ -263,6 +275,9 @@ impl Reminder {
 
     /// Its place on a master's disk, if it is to outlast a reboot.
     pub fn place_on_disk(self) -> Option<usize> {
-        Self::ON_DISK.iter().position(|&it| it == self.subject())
+        let (subject, shared) = (self.subject(), Self::OF_THE_CLUSTER);
+        let of_a_node = || shared.len() + (subject - Self::WHOLE_AT.start) as usize;
+        let place = shared.iter().position(|&it| it == subject);
+        place.or_else(|| Self::WHOLE_AT.contains(&subject).then(of_a_node))
     }
 }

@@ -158,7 +158,7 @@ pub fn reference_sources(cluster: &ClusterFile) -> Result<Vec<TimeSource>> {
     Ok(cluster.references.iter().map(source).collect())
 }
 
-fn key(cluster: &ClusterFile) -> Result<Option<Key>> {
+pub(crate) fn key(cluster: &ClusterFile) -> Result<Option<Key>> {
     let keys = cluster.secrets().map(|secrets| secrets.ntp_keys()).transpose()?;
     let keys = keys.into_iter().flatten().map(|key| Key::new(key.id, *key.bytes.expose()));
     Ok(keys.reduce(Key::also_accepting))

@@ -10,6 +10,7 @@ pub mod cluster;
 mod control;
 mod epoch_file;
 mod fault_token;
+pub mod fence;
 pub mod generation;
 mod inquiry;
 mod os;

@@ -284,10 +284,13 @@ fn a_master_takes_the_counts_over_from_its_last_process() {
     assert_eq!(ask_a_new_process("kept", u64::MAX, 7), 9);
     assert_eq!(ask_a_new_process("another", u64::MAX, 7), 7);
 
-    // Only the epoch outlasts a reboot.
-    assert_eq!(ask_a_new_process("kept", 1, 9), 9);
-    while std::fs::read(folder.path().join("epoch")).unwrap().iter().all(|&it| it == 0) {
-        std::thread::yield_now();
+    for subject in [Reminder::EPOCH, Reminder::WRITE_OFF, Reminder::WHOLE_AT.start + 600] {
+        let (id, on_disk) = (Reminder::id("ours", subject), folder.path().join("epoch"));
+        let before = std::fs::read(&on_disk).unwrap();
+        assert_eq!(ask_a_new_process("kept", id, 9), 9);
+        while std::fs::read(&on_disk).unwrap() == before {
+            std::thread::yield_now();
+        }
+        assert_eq!(ask_a_new_process(&format!("after {subject}"), id, 7), 9, "a reboot forgot it");
     }
-    assert_eq!(ask_a_new_process("a third", 1, 7), 9);
 }

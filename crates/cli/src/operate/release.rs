@@ -46,7 +46,7 @@ pub struct Args {
     #[arg(long, value_name = "NODE", value_delimiter = ',', num_args = 0..=1)]
     write_off: Option<Vec<String>>,
     /// Go ahead although something may be lost. Without this, the command only says what.
-    /// A write-off that can lose nothing does not need it.
+    /// It is not needed if most of each group's voters are up, and nothing suggests that one is an old copy.
     #[arg(long)]
     pub(super) accept_data_loss: bool,
     #[command(flatten)]

@@ -9,6 +9,7 @@ use futures_util::future::join_all;
 use meridian_api::pb::group_status::Role;
 use meridian_api::pb::{GroupStatus, ReleaseRequest, WriteOffRequest, write_off_request};
 use meridian_client::Error;
+use meridian_cluster::ClusterFile;
 use meridian_cluster::write_off::{
     Answers, Command, Loss, Plan, Refusal, Replica, Request, Setback, Step,
 };
@@ -16,6 +17,7 @@ use meridian_engine::LEADERLESS;
 use meridian_fleet::{Canvass, Goal, Quorum, Survey, Surveyor, block_on};
 use meridian_model::{Freeze, GENERATION_MAX, GroupId, NodeId, WriteOffOrder};
 use meridian_time::Span;
+use meridian_timekeeper::fence;
 
 use super::release::{Args, GROUPS_SHOWN, await_clocks, await_leaders, is_led, names, report};
 
@@ -45,7 +47,7 @@ pub fn run(args: &Args, lost: &[String]) -> Result<()> {
         );
     }
     warn(&survey, &plan, is_for_clocks || args.accept_data_loss);
-    let accepted = if args.accept_data_loss { plan.loss() } else { Loss::Nothing };
+    let accepted = if args.accept_data_loss { plan.loss() } else { Loss::IfItRanUnheard };
     if plan.loss() > accepted || plan.groups.is_empty() && !args.accept_data_loss {
         bail!("nothing was released; to go ahead, add --accept-data-loss");
     }
@@ -92,11 +94,28 @@ fn carry_out(command: &mut Command, canvass: &Canvass, lost: &[NodeId]) -> Resul
                 let (next, _) = canvass.publish_by(&change, Quorum::Without(lost))?;
                 // A change is not handed to revoked nodes.
                 Canvass::of(&next)?.spread()?;
+                tell_masters(&next, lost);
                 surveyor = Surveyor::new(&next)?.with_revoked();
             }
             Step::Wait => std::thread::sleep(POLL_PERIOD),
             Step::Done => return Ok(surveyor),
         }
+    }
+}
+
+/// The write-off goes on without them, since they may have been lost with the nodes.
+fn tell_masters(cluster: &ClusterFile, lost: &[NodeId]) {
+    for region in BTreeSet::from_iter(lost.iter().map(|&it| cluster.nodes[usize::from(it)].region))
+    {
+        let why = match fence::tell_masters(cluster, region) {
+            Ok(true) => continue,
+            Ok(false) => "no majority of them answers this host".into(),
+            Err(error) => format!("{error:#}"),
+        };
+        eprintln!(
+            "The time masters of region {region} may not know of the write-off: {why}. So they may \
+             not stop a named node of that region that still runs. Make sure that it is off."
+        );
     }
 }
 
@@ -260,10 +279,9 @@ fn warn(survey: &Survey, plan: &Plan, with_clocks: bool) {
         let nodes = survivors.filter(|it| loss != Loss::IfADiskIsOld || !it.is_intact);
         let nodes = names(survey, BTreeSet::from_iter(nodes.map(|it| it.node)));
         let what = match loss {
-            Loss::Nothing => "lose nothing: most of their voters are up, and intact".into(),
-            Loss::IfItRanElsewhere => format!(
-                "lose nothing, unless {nodes} has run on another host, from a copy of its folder. \
-                 Transfers that were confirmed there are lost for good"
+            Loss::IfItRanUnheard | Loss::IfItRanElsewhere => format!(
+                "lose nothing, unless {nodes} has run on another host, from a copy of its folder, \
+                 or has been put back with its memory. What it confirmed meanwhile may be lost for good"
             ),
             Loss::IfADiskIsOld => format!(
                 "lose nothing, unless the disk of {nodes} is an older copy. Confirmed transfers \
@@ -277,7 +295,7 @@ fn warn(survey: &Survey, plan: &Plan, with_clocks: bool) {
         eprintln!("\n{} groups {what}.", groups().count());
     }
     let (lost, damaged) = (names(survey, plan.lost.iter().copied()), damaged(survey, plan));
-    if plan.loss() > Loss::Nothing {
+    if plan.loss() > Loss::IfItRanUnheard {
         eprintln!(
             "A lost transfer that spans shards may be left half applied: `meridian audit --transfers` \
              names those.\nIf a lost node can be started with its data, do that instead: it is always safe."
@@ -293,7 +311,7 @@ fn warn(survey: &Survey, plan: &Plan, with_clocks: bool) {
     if !lost.is_empty() {
         eprintln!("No process of {lost} may have its old data while this command runs.");
     }
-    if !lost.is_empty() && (with_clocks || plan.loss() > Loss::Nothing) {
+    if !lost.is_empty() && (with_clocks || plan.loss() > Loss::IfItRanUnheard) {
         eprintln!(
             "With --accept-data-loss the clocks will do without {lost}. If those knew of a later \
              time, and the time sources have stepped back since, `now` can go back."

@@ -5,6 +5,7 @@ use meridian_cluster::LocalLayout;
 use meridian_fleet::{Goal, disk};
 
 use crate::harness::{Cluster, eventually, small};
+use crate::hosts::{Hosts, OPERATOR, layout};
 
 const WRITE_OFF: &str = "release --accept-data-loss --write-off";
 
@@ -43,6 +44,30 @@ fn written_off_nodes_that_are_started_again_form_no_second_group() {
     cluster.pay(1, &[(1, -10), (2, 10)]);
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
     assert_eq!(cluster.fleet.missing(), [""; 0]);
+}
+
+/// No node is left to give them the newer file, and a payment waits for them as they wake.
+#[test]
+fn nodes_that_are_written_off_while_paused_confirm_nothing_when_they_wake() {
+    let mut hosts = Hosts::start(&layout(3));
+    hosts.cluster.open(2, 100);
+    let paused = ["node1", "node2"];
+    paused.into_iter().for_each(|node| hosts.host(node).pause(node).unwrap());
+    let said = hosts.run(OPERATOR, &format!("{WRITE_OFF} node1,node2")).said();
+    assert!(said.contains("Installing") && !said.contains("may not know"), "{said}");
+    hosts.power_off("node0");
+
+    let mut payment = hosts.host("node1").command("transfer");
+    payment.args(["--id", "1", "1:-10", "2:10", "--timeout", "10s"]);
+    let mut payment = meridian_fleet::spawn(payment, meridian_fleet::Lifetime::Tied).unwrap();
+    paused.into_iter().for_each(|node| hosts.host(node).resume(node).unwrap());
+    assert!(!payment.wait().unwrap().success(), "a second group has confirmed a transfer");
+    assert!(hosts.run("node1", "status").said().contains("may have been written off"));
+
+    hosts.boot("node0");
+    hosts.wait_for(Goal::Whole);
+    hosts.pay(2);
+    assert_eq!(hosts.balances("node1"), [90, 110]);
 }
 
 #[test]

@@ -17,7 +17,7 @@ const PATIENCE: Span = Span::from_secs(20);
 #[derive(Debug, PartialEq)]
 pub enum Step {
     Send(Vec<(NodeId, GroupId, WriteOffOrder)>),
-    /// Make this the next epoch, without the votes of the lost nodes, and offer it to every node.
+    /// Make this the next epoch, without the votes of the lost nodes, offer it to every node, and tell every master.
     Publish(Change),
     Wait,
     Done,

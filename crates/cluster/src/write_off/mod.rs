@@ -2,7 +2,8 @@
 //!
 //! 1. **Plan.** Read every node that is not named. Take a generation above the file's and above each replica's.
 //! 2. **Freeze** each surviving replica. It saves that generation, and takes no more part in earlier ones.
-//! 3. **Fence.** Record the generation in the cluster file, which freezes any replica that returns.
+//! 3. **Fence.** Record the generation in the cluster file, which freezes any replica that returns. Tell the time
+//!    masters of that epoch, which stops any node that runs on without it.
 //! 4. **Install** the best log, on the replica that has it. Raft gives it to the others.
 //!
 //! To resume is to run it again, under a higher generation. Of two rivals that share a survivor, only one can
@@ -62,7 +63,7 @@ pub struct Replica {
     pub is_damaged: bool,
     /// It has heard no leader for longer than an election takes.
     pub is_stalled: bool,
-    /// It is known to have all that it ever acknowledged, so its disk is no old copy.
+    /// It has all that it acknowledged on its machine, and its masters have heard of no later state of its disk.
     pub is_intact: bool,
     /// It began with no data, and has not caught up since.
     pub is_refilling: bool,
@@ -97,6 +98,11 @@ impl Answers {
 }
 
 impl ClusterFile {
+    /// The epoch of the last write-off up to that one, or 0.
+    pub fn last_write_off(&self, epoch: u32) -> u32 {
+        self.write_offs_until(epoch).map(|it| it.epoch).max().unwrap_or(0)
+    }
+
     pub(crate) fn write_offs_until(&self, epoch: u32) -> impl Iterator<Item = &Fence> {
         self.write_offs.iter().filter(move |it| it.epoch <= epoch)
     }

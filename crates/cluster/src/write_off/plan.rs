@@ -20,9 +20,10 @@ pub struct Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Loss {
-    /// Most voters survive, and are known to have all that they acknowledged.
-    Nothing,
-    /// Half of them survive after a drop, and are intact. Only the lost would know if one has since run on another host.
+    /// Most voters survive and are intact, and no master has heard of a later state of them. Only the lost would
+    /// know if a copy of one has run unheard, so no write-off is known to lose nothing.
+    IfItRanUnheard,
+    /// Only half of them are, after a drop. Then a copy of one is enough.
     IfItRanElsewhere,
     /// Most voters survive, but some have rebooted, and so may be on an older copy of their disk.
     IfADiskIsOld,
@@ -147,7 +148,7 @@ impl Request {
 impl Plan {
     /// The worst of any group.
     pub fn loss(&self) -> Loss {
-        self.groups.values().map(|it| it.loss).max().unwrap_or(Loss::Nothing)
+        self.groups.values().map(|it| it.loss).max().unwrap_or(Loss::IfItRanUnheard)
     }
 
     /// The nodes that have a surviving replica.
@@ -208,7 +209,7 @@ pub(super) fn loss_of(
         voters.clone().filter(|it| it.is_intact && (are_all_intact || !was_written_off(it)));
     let intact = intact.count();
     if 2 * intact > best.voters.len() {
-        Loss::Nothing
+        Loss::IfItRanUnheard
     } else if is_majority(intact) {
         Loss::IfItRanElsewhere
     } else if is_majority(voters.count()) {
@@ -219,7 +220,7 @@ pub(super) fn loss_of(
 }
 
 #[test]
-fn only_more_than_half_of_the_voters_are_said_to_lose_nothing() {
+fn only_more_than_half_of_the_voters_need_no_leave_to_lose_data() {
     let file = crate::LocalLayout::default().found(".".as_ref(), 1000);
     let answers = Answers { epochs: vec![Some(0); 3], replicas: BTreeMap::new() };
     let loss = |up: NodeId, voters: NodeId| {
@@ -229,5 +230,5 @@ fn only_more_than_half_of_the_voters_are_said_to_lose_nothing() {
         loss_of(&file, &answers, 0, &Vec::from_iter((0..up).map(voter)))
     };
     let losses = [loss(2, 3), loss(1, 2), loss(1, 3)];
-    assert_eq!(losses, [Loss::Nothing, Loss::IfItRanElsewhere, Loss::Unreplicated]);
+    assert_eq!(losses, [Loss::IfItRanUnheard, Loss::IfItRanElsewhere, Loss::Unreplicated]);
 }

@@ -592,7 +592,7 @@ impl<B: Book> Group<B> {
             ruling: replica.ruling,
             replica_id: replica.id.0,
             applied_term: replica.applied.term,
-            is_intact: replica.is_intact(),
+            is_intact: replica.is_intact() && !lane.turn.rollback_evidence.may_be_rewound,
             is_refilling: replica.is_refilling(),
             freeze: replica.saved_freeze(),
             wallets: self.ledger.book.wallets(),

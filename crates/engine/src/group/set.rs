@@ -248,7 +248,9 @@ impl<D: Disk> Groups<D> {
         let Some(group) = self.mark_dirty(id) else {
             return self.receive_vacant(lane, from, id, message);
         };
-        let is_accepted = !group.replica.ignores(&message)
+        // One that is recovering acts on nothing, and must hear its peers to say whom it waits for.
+        let is_accepted = (!lane.is_fenced() || group.replica.is_recovering())
+            && !group.replica.ignores(&message)
             && group.replica.accepts(&mut lane.for_replica(), from.node, theirs)
             && group.has_same_log(lane, from.node, &message, checksum);
         group.end_lost_leadership(lane);

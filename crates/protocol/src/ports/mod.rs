@@ -122,6 +122,10 @@ pub struct RollbackEvidence {
     pub newest_epoch: Option<u32>,
     /// Whether it has enough masters that remember anything, which stock NTP servers do not.
     pub masters_remember: bool,
+    /// A lane with an older file may have been written off. It is `u32::MAX` while the masters leave that in doubt.
+    pub least_epoch: u32,
+    /// When the process last asked them, if it goes by them.
+    pub asked_at: Option<Monotonic>,
     /// How often this process has asked them, and the last of those rounds that enough have answered.
     pub round_asked: u64,
     pub round_answered: u64,
@@ -138,6 +142,14 @@ pub struct RollbackEvidence {
 }
 
 impl RollbackEvidence {
+    /// Whether a write-off may have gone on without a lane that has this epoch. It then has no time, and its
+    /// replicas take no part. A process that has not asked for long has been paused, and has yet to notice.
+    #[inline]
+    pub fn fences(&self, epoch: u32, now: Monotonic) -> bool {
+        epoch < self.least_epoch
+            || self.asked_at.is_some_and(|it| now - it > crate::timing::UNASKED_MAX)
+    }
+
     /// Why an operator's statement that the disk is good is not taken, if it is not.
     pub fn reason_to_refuse_release(self) -> Option<&'static str> {
         if self.is_restored {

@@ -12,7 +12,9 @@ use meridian_clock::{
 };
 use meridian_engine::{Load, PROVED_SAVING, ProvedPast, Reading, SAVING_LATE};
 use meridian_model::NodeId;
-use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, LineId, Monotonic, Span, Timestamp};
+use meridian_time::{
+    ClockRefusal, ERROR_BOUND_MAX, Interval, LineId, Monotonic, Reminder, Span, Timestamp,
+};
 
 use super::{Event, START, World};
 use crate::dice::{Dice, micros, millis, secs};
@@ -436,6 +438,18 @@ impl World {
                         reminders::decode_answer(&answer, None).expect("it is not damaged");
                     it.remembered.hear(&number.to_string(), answer);
                 }
+            }
+        }
+    }
+
+    /// As the command does, in every region.
+    pub(super) fn tell_masters_of_write_off(&mut self, epoch: u32) {
+        for subject in Reminder::OF_A_WRITE_OFF {
+            let question =
+                Reminder { id: Reminder::id("", subject), count: epoch.into(), round: 0 };
+            let request = reminders::encode_question(question, None);
+            for master in self.masters.iter_mut().flatten() {
+                master.answer(&request, 0, self.now);
             }
         }
     }

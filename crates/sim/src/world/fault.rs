@@ -243,7 +243,7 @@ pub enum Fault {
         fault: Option<meridian_clock::Fault>,
         length: Span,
     },
-    /// If it `reboots`, it forgets the nodes' counts but for the epoch, and its counter begins anew.
+    /// If it `reboots`, it forgets the counts that are not on its disk, and its counter begins anew.
     RestartMaster {
         region: usize,
         master: usize,
@@ -657,8 +657,8 @@ impl World {
 
     pub(super) fn tell_of_file(&mut self, node: NodeId, topology: Arc<Topology>, at: Timestamp) {
         if self.is_up(node) {
-            let masters = self.rememberers();
-            self.process(node).remembered.follow(topology.epoch, masters);
+            let (epochs, masters) = (self.epochs(topology.epoch), self.rememberers());
+            self.process(node).remembered.follow(epochs, masters);
         }
         for lane in 0..self.shape.lanes {
             let input = Input::Topology(topology.clone());

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use meridian_engine::KeptNonces;
 use meridian_engine::RollbackEvidence;
 use meridian_model::{Endpoint, NodeId};
-use meridian_store::{Mark, Rememberers, RestoreRecord, Unproved};
+use meridian_store::{Epochs, Mark, Rememberers, RestoreRecord, Unproved};
 use meridian_time::{Generation, Span};
 
 use super::World;
@@ -27,7 +27,12 @@ impl World {
     /// Masters are on machines of their own.
     pub(super) fn rememberers(&self) -> Rememberers {
         let masters = if self.shape.stock_masters { 0 } else { 2 * self.shape.liars + 1 };
-        Rememberers::new((0..masters).map(|it| it.to_string()).collect(), self.shape.liars)
+        Rememberers::new((0..masters).map(|it| it.to_string()).collect(), 0)
+    }
+
+    /// Of a node that has this epoch.
+    pub(super) fn epochs(&self, newest: u32) -> Epochs {
+        Epochs { newest, write_off: self.file.last_write_off(newest) }
     }
 
     /// The mark of the process that is starting.

@@ -179,7 +179,8 @@ impl World {
         };
         let lanes = (0..self.shape.lanes).map(lane).collect();
         let (clock, now) = (self.new_clock(id), self.now);
-        let mut remembered = Remembered::new(("", id), topology.epoch, past, self.rememberers(), 0);
+        let mut remembered =
+            Remembered::new(("", id), self.epochs(topology.epoch), past, self.rememberers(), 0);
         remembered.note_offset(self.nodes[usize::from(id)].time_offset);
         let node = &mut self.nodes[usize::from(id)];
         (node.starts, node.is_gone) = (node.starts + 1, false);

@@ -80,6 +80,7 @@ impl World {
                     .extend(change.write_offs.into_iter().map(|it| Fence { epoch, ..it }));
                 self.publish_file();
                 self.offer_file();
+                self.tell_masters_of_write_off(epoch);
             }
             Step::Wait => {}
             Step::Done => {

@@ -89,7 +89,7 @@ fn nodes_that_return_to_an_interrupted_write_off_wait_for_a_run_that_names_none(
         lost.into_iter().for_each(|node| story.start(node));
         assert!(!story.wait_until(secs(15), |it| it.world.leader_of(0).is_some())?);
         assert!(story.write_off(&[])?);
-        assert_eq!(told_loss(&story), Lost::Nothing);
+        assert_eq!(told_loss(&story), Lost::IfItRanUnheard);
         becomes_whole(story)?;
     }
     Ok(())
@@ -160,7 +160,7 @@ fn a_replica_that_was_left_frozen_in_a_serving_group_is_freed_with_no_loss() -> 
     assert!(story.world.leader_of(0).is_some());
     assert_eq!(all.map(|it| generation_of(story.replica(it).unwrap().term)), [1, 0, 0, 0, 0]);
     assert!(story.write_off(&[])?);
-    assert_eq!(told_loss(&story), Lost::Nothing);
+    assert_eq!(told_loss(&story), Lost::IfItRanUnheard);
     becomes_whole(story)
 }
 
@@ -204,7 +204,7 @@ fn a_survivor_on_a_disk_from_before_its_freeze_does_not_revive_the_old_generatio
     lost.iter().for_each(|&node| story.start(node));
     assert!(!story.wait_until(secs(30), |it| it.world.leader_of(0).is_some())?);
     assert!(story.write_off(&[])?);
-    assert!(told_loss(&story) > Lost::Nothing, "what the survivor confirmed alone is gone");
+    assert!(told_loss(&story) > Lost::IfItRanUnheard, "what the survivor confirmed alone is gone");
     becomes_whole(story)
 }
 

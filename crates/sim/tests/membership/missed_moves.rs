@@ -175,10 +175,8 @@ fn a_voter_and_a_relieved_one_that_are_put_back_do_not_pay_twice() {
     assert!(!pays_twice, "the money is paid twice");
 }
 
-/// A master forgets how new each disk was when it reboots.
 #[test]
-#[should_panic(expected = "the money is paid twice")]
-fn known_bug_rebooted_masters_let_a_voter_and_a_relieved_one_pay_twice() {
+fn rebooted_masters_let_no_voter_and_relieved_one_pay_twice() {
     let pays_twice = pays_twice_beside_a_relieved_voter(false, Loss::SinceBackup, 5).unwrap();
     assert!(!pays_twice, "the money is paid twice");
 }

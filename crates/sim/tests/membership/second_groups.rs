@@ -1,8 +1,9 @@
-//! A dropped voter survives a write-off of all other nodes, and those start again on their own disks, out of its reach.
+//! Nodes that were written off start again on their own disks, or wake, out of the survivor's reach.
 
 use meridian_engine::Role;
 use meridian_model::NodeId;
 use meridian_sim::{Fault, Options, Shape, Violation};
+use meridian_time::Span;
 
 use crate::story::*;
 
@@ -72,21 +73,94 @@ fn known_bug_written_off_voters_form_a_second_group_if_every_master_has_forgotte
     stay_held(story, lost).unwrap();
 }
 
-/// The command cannot tell a paused node from a dead one, and the two need no other to go on.
+/// Two of three voters, with one node that has no replica if there are four. `before` comes ahead of the write-off.
+fn write_off_live_voters(
+    shape: Shape,
+    before: impl Fn(&mut Story, NodeId),
+) -> Result<(Story, [NodeId; 3]), Violation> {
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let nodes @ [_, b, c] = story.nodes();
+    for node in [b, c] {
+        story.then(Fault::StaleFile { node, length: LONG });
+        before(&mut story, node);
+    }
+    let rest = Vec::from_iter(story.world.node_ids().filter(|it| ![b, c].contains(it)));
+    story.part(&[b, c], &rest);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[b, c])?);
+    Ok((story, nodes))
+}
+
+fn pause(story: &mut Story, node: NodeId) {
+    story.then(Fault::Pause { node, length: secs(12) });
+}
+
+/// A payment waits at each as it wakes.
+fn stay_fenced((mut story, [survivor, b, c]): (Story, [NodeId; 3])) -> Ending {
+    story.pay_from(b, (1, 2), Span::ZERO)?;
+    assert!(!story.pay_from(c, (2, 3), secs(15))?, "a second group has confirmed a transfer");
+    assert!(story.pay_from(survivor, (3, 1), secs(5))?);
+    [b, c].into_iter().for_each(|node| story.world.give_newest_file(node));
+    story.end(&[])
+}
+
+#[test]
+fn voters_that_are_written_off_while_only_paused_form_no_second_group() -> Ending {
+    let (mut story, _) = write_off_live_voters(one_group_among(4, false), pause)?;
+    story.wait(secs(15))?;
+    stay_fenced(write_off_live_voters(one_group_among(4, false), pause)?)
+}
+
+#[test]
+fn paused_voters_stay_fenced_while_a_minority_of_the_masters_has_forgotten() -> Ending {
+    let (mut story, nodes) = write_off_live_voters(one_group_among(4, false), pause)?;
+    story.reboot_masters(0..5);
+    (0..2).for_each(|master| story.then(Fault::WipeMaster { region: 0, master }));
+    stay_fenced((story, nodes))
+}
+
+/// They have no evidence either way, and their clocks could serve on in holdover.
+#[test]
+fn paused_voters_that_wake_out_of_their_masters_reach_wait_for_them() -> Ending {
+    let pause_unheard = |story: &mut Story, node| {
+        story.then(Fault::Pause { node, length: secs(9) });
+        story.then(Fault::SlowTime { node, lag: secs(30), length: secs(20) });
+    };
+    stay_fenced(write_off_live_voters(one_group_among(4, false), pause_unheard)?)
+}
+
+/// No node is left in their regions, so it is the command that tells their masters.
+#[test]
+fn paused_voters_that_are_alone_in_their_regions_form_no_second_group() -> Ending {
+    let shape = Shape { regions: 3, groups: 3, ..one_group_among(3, false) };
+    let (mut story, [_, b, _]) = write_off_live_voters(shape, pause)?;
+    assert!(!story.pay(b, 2, secs(15))?, "a second group has confirmed a transfer");
+    Ok(())
+}
+
+#[test]
+fn a_write_off_of_most_machines_needs_no_master_and_goes_on_with_new_ones() -> Ending {
+    let mut story = Story::begin(4, 3, Options::default())?;
+    let [survivor, lost @ ..] = story.nodes::<3>();
+    for master in 0..5 {
+        story.then(Fault::Master { region: 0, master, fault: None, length: secs(15) });
+        story.then(Fault::WipeMaster { region: 0, master });
+    }
+    lost.into_iter().for_each(|node| story.stop(node));
+    story.wait(secs(7))?;
+    assert!(story.write_off(&lost)?);
+    story.wait(secs(10))?;
+    assert!(story.pay(survivor, 2, secs(60))?);
+    Ok(())
+}
+
+/// The two and most of their masters are just as they would be if the other machines had died during the pause.
 #[test]
 #[should_panic(expected = "check: One")]
-fn known_bug_voters_that_are_written_off_while_only_paused_go_on_as_a_second_group() {
-    let tell = || {
-        let mut story = Story::begin(4, 3, Options::default())?;
-        let [survivor, paused @ ..] = story.nodes::<3>();
-        for node in paused {
-            story.then(Fault::StaleFile { node, length: LONG });
-            story.then(Fault::Pause { node, length: secs(12) });
-        }
-        story.part(&paused, &[survivor, 3]);
-        story.wait(secs(7))?;
-        assert!(story.write_off(&paused)?);
-        story.wait(secs(15))
-    };
-    tell().unwrap();
+fn known_bug_live_voters_that_are_written_off_go_on_if_most_of_their_masters_know_nothing() {
+    let (mut story, [survivor, ..]) =
+        write_off_live_voters(one_group_among(4, false), pause).unwrap();
+    [survivor, 3].into_iter().for_each(|node| story.stop(node));
+    (0..3).for_each(|master| story.then(Fault::WipeMaster { region: 0, master }));
+    story.wait(secs(15)).unwrap();
 }

@@ -2,6 +2,7 @@
 
 use meridian_engine::{Limits, Role};
 use meridian_sim::{Fault, Loss, Options, Shape, Violation};
+use meridian_time::Span;
 
 use crate::story::*;
 
@@ -80,23 +81,39 @@ fn known_bug_a_trusted_disk_that_is_put_back_loses_a_transfer_under_stock_server
     forget_beside_a_dead_node(true, Loss::SinceBackup).unwrap();
 }
 
+/// As above, but B is released. It has run for `later` since the transfer, and then every master reboots.
+fn release_a_volume_that_was_put_back(stock_masters: bool, later: Span) -> Ending {
+    let mut story = Story::begin_in(one_group_among(3, stock_masters), Options::default())?;
+    let [a, b, c] = story.nodes();
+    story.then(Fault::BackUp { node: b });
+    story.part(&[c], &[a, b]);
+    assert!(story.pay(a, 2, secs(2))?);
+    story.wait(later)?;
+    story.stop(a);
+    story.restart(b, Loss::SinceBackup);
+    story.reboot_masters(0..5);
+    story.then(Fault::Mend);
+    story.wait(secs(7))?;
+    story.then(Fault::Release { node: b, group: 0 });
+    story.wait(secs(5))
+}
+
+#[test]
+fn masters_that_have_rebooted_still_refuse_the_release_of_an_old_volume() -> Ending {
+    release_a_volume_that_was_put_back(false, secs(2))
+}
+
 #[test]
 #[should_panic(expected = "check: OneLog")]
 fn known_bug_a_release_of_a_volume_that_was_put_back_loses_a_transfer_under_stock_servers() {
-    let tell = || {
-        let mut story = Story::begin_in(one_group_among(3, true), Options::default())?;
-        let [a, b, c] = story.nodes();
-        story.then(Fault::BackUp { node: b });
-        story.part(&[c], &[a, b]);
-        assert!(story.pay(a, 2, secs(2))?);
-        story.stop(a);
-        story.restart(b, Loss::SinceBackup);
-        story.then(Fault::Mend);
-        story.wait(secs(7))?;
-        story.then(Fault::Release { node: b, group: 0 });
-        story.wait(secs(5))
-    };
-    tell().unwrap();
+    release_a_volume_that_was_put_back(true, Span::ZERO).unwrap();
+}
+
+/// No master has heard from B since the snapshot.
+#[test]
+#[should_panic(expected = "check: OneLog")]
+fn known_bug_a_release_of_a_volume_that_was_put_back_by_a_moment_loses_a_transfer() {
+    release_a_volume_that_was_put_back(false, Span::ZERO).unwrap();
 }
 
 /// B's power fails in the middle of a write, which it has not acknowledged.

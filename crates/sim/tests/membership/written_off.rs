@@ -12,7 +12,15 @@ fn assert_no_second_group(story: &Story, nodes: &[NodeId]) {
     assert!(!nodes.iter().any(serves), "the written-off have formed a second group");
 }
 
-fn written_off_and_started(options: Options, is_survivor_in_reach: bool) -> Ending {
+#[derive(Clone, Copy, PartialEq)]
+enum Survivor {
+    InReach,
+    CutOff,
+    /// It is down, and the masters have lost their disks, so they fence nobody.
+    Forgotten,
+}
+
+fn written_off_and_started(options: Options, survivor_is: Survivor) -> Ending {
     let mut story = Story::begin(3, 3, options)?;
     let [survivor, second, third] = story.nodes();
     let gone = [second, third];
@@ -23,22 +31,32 @@ fn written_off_and_started(options: Options, is_survivor_in_reach: bool) -> Endi
     story.wait(secs(15))?;
     assert!(story.pay(survivor, 2, secs(1))?);
 
-    if !is_survivor_in_reach {
-        story.part(&gone, &[survivor, new[0], new[1]]);
+    let rest = [survivor, new[0], new[1]];
+    match survivor_is {
+        Survivor::InReach => {}
+        Survivor::CutOff => story.part(&gone, &rest),
+        Survivor::Forgotten => {
+            story.kill_all(&rest);
+            (0..5).for_each(|master| story.then(Fault::WipeMaster { region: 0, master }));
+        }
     }
     gone.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
     story.pay(second, 3, secs(2))?;
     story.read(second);
     story.wait(secs(1))?;
+    rest.into_iter().for_each(|node| story.start(node));
     story.end(&[])
 }
 
 #[test]
 fn written_off_nodes_that_prove_their_disks_form_no_second_group() -> Ending {
-    assert!(without(Safeguard::Backers, |it| written_off_and_started(it, false)).is_some());
-    written_off_and_started(Options::default(), false)?;
-    written_off_and_started(Options::default(), true)
+    let unbacked =
+        without(Safeguard::Backers, |it| written_off_and_started(it, Survivor::Forgotten));
+    assert!(unbacked.is_some());
+    [Survivor::InReach, Survivor::CutOff, Survivor::Forgotten]
+        .into_iter()
+        .try_for_each(|it| written_off_and_started(Options::default(), it))
 }
 
 /// The survivor has installed its log, and is yet to stand. Its report must not let them rejoin, even after a reboot.

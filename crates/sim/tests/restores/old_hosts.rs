@@ -58,7 +58,13 @@ fn a_release_or_a_write_off_on_a_moved_folder_would_let_its_old_host_form_a_seco
         }
         story.wait(secs(3))?;
         assert!(story.pay(leader, 2, secs(3))?);
-        // The old host has not heard of the write-off either.
+        // The old host has not heard of the write-off either. Nor may its masters have, or they would fence it.
+        if is_written_off {
+            [leader, moved]
+                .into_iter()
+                .for_each(|node| story.then(Fault::Pause { node, length: secs(60) }));
+            (0..5).for_each(|master| story.then(Fault::WipeMaster { region: 0, master }));
+        }
         story.then(Fault::FileFromBackup { node: moved, number: 0, length: secs(60) });
         let objection = wake_the_old_host(&mut story, nodes).unwrap_err();
         assert!(matches!(objection.check, Check::OneLeader | Check::OneLog), "{objection:?}");
@@ -66,10 +72,9 @@ fn a_release_or_a_write_off_on_a_moved_folder_would_let_its_old_host_form_a_seco
     Ok(())
 }
 
-/// Two voters move at once and go back, so neither has heard of the other's move. Only the third had, and it is lost.
+/// Two voters move at once and go back, so neither has heard of the other's move. The third had, and is lost. So had the masters.
 #[test]
-#[should_panic(expected = "it is said to lose nothing")]
-fn known_bug_a_write_off_calls_voters_intact_that_are_back_on_their_old_hosts() {
+fn a_write_off_calls_no_voters_intact_that_are_back_on_their_old_hosts() {
     let mut story = begin(Shape { signals_restores: false, ..cluster(3) }).unwrap();
     let [lost, moved @ ..] = story.nodes::<3>();
     story.kill_all(&moved);
@@ -89,11 +94,36 @@ fn known_bug_a_write_off_calls_voters_intact_that_are_back_on_their_old_hosts() 
     }
     moved.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10)).unwrap();
-    let ending = story.write_off(&[lost]);
+    story.write_off(&[lost]).unwrap();
     let loss = story.world.last_write_off().unwrap().as_ref().unwrap().plan.loss();
-    if loss == write_off::Loss::Nothing {
-        let objection = format!("{:?}", ending.unwrap_err());
-        assert!(objection.contains("it gives up the commits"), "{objection}");
-        panic!("it is said to lose nothing, but {objection}");
-    }
+    assert_eq!(loss, write_off::Loss::IfADiskIsOld);
+}
+
+/// The sole survivor of a write-off confirms a transfer, and is put back with its memory to when it was frozen.
+/// The written-off voters return, so all three are frozen, and each seems intact to itself.
+#[test]
+fn a_write_off_calls_no_sole_survivor_intact_that_was_put_back() -> Ending {
+    let mut story = begin(Shape { signals_restores: false, ..cluster(7) })?;
+    let [survivor, lost @ ..] = story.nodes::<3>();
+    story.kill_all(&lost);
+    story.wait(secs(7))?;
+    story.begin_write_off(&lost);
+    story.wait(Span::from_millis(500))?;
+    story.kill_all(&[survivor]);
+    story.then(Fault::BackUp { node: survivor });
+    story.start(survivor);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&lost)?);
+    story.wait(secs(5))?;
+    assert!(story.pay(survivor, 2, secs(5))?, "{:?}", story.world.unsettled());
+    story.wait(secs(2))?;
+
+    story.then(Fault::Crash { node: survivor, loss: Loss::SinceBackup, length: Span::MAX });
+    story.then(Fault::RestoreMemory { node: survivor });
+    story.nodes::<3>().into_iter().for_each(|node| story.start(node));
+    story.wait(secs(10))?;
+    story.begin_write_off(&[]);
+    let loss = story.world.last_write_off().unwrap().as_ref().unwrap().plan.loss();
+    assert_eq!(loss, write_off::Loss::IfADiskIsOld);
+    Ok(())
 }

@@ -67,7 +67,7 @@ pub struct Reading {
 /// Has the masters remember some counts. It is called on the clock's thread, with no lock held.
 pub trait Reminding: Send + Sync {
     /// Those that are due at this reading of the counter, and the names of the masters that they are for.
-    fn reminders(&self, now: Monotonic) -> Option<([Reminder; 4], Vec<String>)>;
+    fn reminders(&self, now: Monotonic) -> Option<(Vec<Reminder>, Vec<String>)>;
     fn hear(&self, master: &str, answer: Reminder);
 }
 

@@ -160,8 +160,8 @@ mod tests {
     struct Asker(mpsc::Sender<(String, Reminder)>);
 
     impl Reminding for Asker {
-        fn reminders(&self, _: Monotonic) -> Option<([Reminder; 4], Vec<String>)> {
-            Some(([Reminder::default(); 4], vec!["a".into(), "b".into()]))
+        fn reminders(&self, _: Monotonic) -> Option<(Vec<Reminder>, Vec<String>)> {
+            Some((vec![Reminder::default(); 4], vec!["a".into(), "b".into()]))
         }
 
         fn hear(&self, master: &str, answer: Reminder) {
