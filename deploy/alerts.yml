@@ -302,7 +302,7 @@ groups:
         expr: count(increase(meridian_cluster_files_refused_total[10m]) > 0)
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} nodes cannot take a peer's cluster file."
+          summary: "{{ $value }} nodes cannot take a peer's cluster file, or the one on their host."
           action: "Their logs say why. See 'The cluster files have parted' in the runbook."
 
       - alert: MeridianLinkCut

@@ -55,6 +55,8 @@ enum Command {
     Release(release::Args),
     /// Let a group take transfers again, after one of them broke a rule of the ledger.
     Resume(resume::Args),
+    /// Show whose token made each change of the cluster file, and gave each release, write-off and resume.
+    Changes(operate::changes::Args),
     /// Bring the data of an earlier release up to date: a stopped local cluster, or one node's folder.
     Migrate(migrate::Args),
     /// Show which release each node runs.
@@ -115,6 +117,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Rebalance(args) => rebalance::run(args),
         Command::Release(args) => release::run(args),
         Command::Resume(args) => resume::run(args),
+        Command::Changes(args) => operate::changes::run(args),
         Command::Migrate(args) => migrate::run(args),
         Command::Upgrade(args) => operate::upgrade::run(args),
         Command::Backup(args) => backup::run(args),

@@ -20,6 +20,10 @@ pub struct Args {
     /// disk: start that one plainly, and its peers refill it.
     #[arg(long)]
     create: bool,
+    /// Have the stopped node's data folder take this cluster file, and exit. Otherwise a node keeps the epochs
+    /// that it has followed. This one can bring back revoked tokens and written-off nodes.
+    #[arg(long, conflicts_with = "create")]
+    take_file: bool,
     /// Listen beyond loopback although the cluster has no keys.
     #[arg(long)]
     insecure: bool,
@@ -50,7 +54,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     if args.create {
         return meridian_node::create(&cluster, &args.name);
+    } else if args.take_file {
+        return meridian_node::take_file(&cluster, &args.name);
     }
+    let cluster = meridian_node::caught_up(&cluster, &args.name)?;
     // In every build, a broken promise stops the process and not just one of its threads.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -41,7 +41,7 @@ pub struct Vote {
     /// The ballot under which it took `change`.
     pub accepted: u64,
     pub change: Option<Change>,
-    /// Of the epoch that it has just accepted. It is not saved.
+    /// Of the epoch that it has accepted. It is not saved.
     #[serde(skip)]
     pub signature: Option<EpochSignature>,
 }
@@ -132,7 +132,7 @@ impl ClusterFile {
         Ok(vote)
     }
 
-    /// As [`ClusterFile::vote`], with a signature if the change was accepted. A cluster without keys has no signer.
+    /// As [`ClusterFile::vote`], with a signature of any change that it has accepted. A cluster without keys has no signer.
     pub fn signed_vote(
         &self,
         (folder, signer): (&Path, Option<&Signer>),
@@ -140,11 +140,11 @@ impl ClusterFile {
         change: Option<&Change>,
     ) -> Result<Vote> {
         let mut vote = self.vote(folder, ballot, change)?;
-        if let (Some(signer), Some(change)) = (signer, change)
+        if let (Some(signer), Some(accepted)) = (signer, &vote.change)
             && self.wants_proof()
             && vote.promised == ballot
         {
-            vote.signature = Some(self.with(change)?.sign(signer, ballot));
+            vote.signature = Some(self.with(accepted)?.sign(signer, vote.accepted));
         }
         Ok(vote)
     }

@@ -8,7 +8,7 @@ use meridian_model::{GroupId, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::write_off::Fence;
-use crate::{ClusterFile, Error, Grant, Node, Pin, Result, Revocation, Upgrade, pieces};
+use crate::{Author, ClusterFile, Error, Grant, Node, Pin, Result, Revocation, Upgrade, pieces};
 
 /// A file and a change travel in one message of 4 MiB. Other hosts' copies of the file may be a little longer.
 const TEXT_BYTES_MAX: usize = (4 << 20) - (64 << 10);
@@ -17,6 +17,8 @@ const TEXT_BYTES_MAX: usize = (4 << 20) - (64 << 10);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Change {
+    /// The name of the operator's token: see [`Author`].
+    pub by: Option<String>,
     pub add: Vec<Node>,
     pub retire: Vec<String>,
     /// Revoked nodes whose copies a write-off needs: see [`Node::survivor`].
@@ -64,9 +66,10 @@ impl Change {
         self.with_tags(|| Some(crate::secrets::random_hex::<8>()))
     }
 
-    /// Whether both ask for the same, as a command and its repetition do.
+    /// Whether both ask for the same, as a command and its repetition do, whoever gives that.
     pub fn repeats(&self, other: &Self) -> bool {
-        self.with_tags(|| None) == other.with_tags(|| None)
+        let [ours, theirs] = [self, other].map(|it| Self { by: None, ..it.with_tags(|| None) });
+        ours == theirs
     }
 
     fn with_tags(&self, tag: impl Fn() -> Option<String>) -> Self {
@@ -137,6 +140,7 @@ impl ClusterFile {
             next.nodes[usize::from(id)].survivor.get_or_insert(epoch);
         }
         next.add_credentials(change);
+        next.authors.extend(change.by.clone().map(|token| Author { epoch, token }));
         next.write_offs.extend(change.write_offs.iter().map(|it| Fence { epoch, ..it.clone() }));
         next.formats.extend(change.formats.iter().map(|it| Upgrade { epoch, ..it.clone() }));
         let mut names_bytes = 0;

@@ -58,6 +58,8 @@ pub struct ClusterFile {
     pub revocations: Vec<crate::Revocation>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub write_offs: Vec<Fence>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub authors: Vec<crate::Author>,
     /// What proves the last epochs to a copy that lacks them. The oldest comes first.
     #[serde(skip)]
     pub signatures: Vec<EpochSignature>,
@@ -83,6 +85,7 @@ struct Lists {
     tokens: Vec<crate::Grant>,
     revocations: Vec<crate::Revocation>,
     write_offs: Vec<Fence>,
+    authors: Vec<crate::Author>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -256,6 +259,7 @@ impl ClusterFile {
             cluster.tokens.extend(more.tokens);
             cluster.revocations.extend(more.revocations);
             cluster.write_offs.extend(more.write_offs);
+            cluster.authors.extend(more.authors);
         };
         let mut cluster = pieces::parse(text, extend)
             .map_err(|problem| Error::Faulty { path: path.to_owned(), problem })?;

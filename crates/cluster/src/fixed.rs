@@ -3,15 +3,9 @@
 //! Where a wallet is, and who may vote on it, is computed from these. So a data folder remembers
 //! them, and two nodes talk only if they agree on them.
 
-use std::path::Path;
-
 use meridian_model::NodeId;
 
-use crate::file::{read_sealed, write_sealed};
 use crate::{ClusterFile, Error, Node, Restored, Result};
-
-/// In a data folder: the cluster file as it was when it last gained a node.
-const REMEMBERED: &str = "cluster-seen";
 
 /// A digest for each length of the list of nodes, so that a copy can check any shorter one.
 #[derive(Clone, Debug, Default)]
@@ -111,19 +105,5 @@ impl ClusterFile {
              they decide where the data is. Nothing was changed: put the earlier values back"
         );
         Error::Faulty { path: self.path.clone(), problem }
-    }
-
-    /// The copy that a data folder of this cluster remembers, unless it is missing or damaged.
-    pub fn remembered_in(&self, folder: &Path) -> Option<Self> {
-        let path = folder.join(REMEMBERED);
-        Self::parse(&read_sealed(&path).ok()??, &path).ok().filter(|it| it.id == self.id)
-    }
-
-    pub fn remember_in(&self, folder: &Path) -> Result<()> {
-        let known = self.remembered_in(folder).map(|it| it.roster().digests);
-        if known == Some(self.roster().digests) {
-            return Ok(());
-        }
-        write_sealed(&folder.join(REMEMBERED), &self.to_text()?)
     }
 }

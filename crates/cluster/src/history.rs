@@ -1,6 +1,6 @@
 //! Passing new epochs from one copy of the file to another.
 //!
-//! The *history* is the nodes, pins, credentials, write-offs and formats, by epoch. A copy takes from
+//! The *history* is the nodes, pins, credentials, write-offs, formats and authors, by epoch. A copy takes from
 //! another only what continues its own history. So a host's addresses, paths and settings are never
 //! changed from afar, and of two different epochs with one number a copy holds the first that it got.
 
@@ -9,7 +9,7 @@ use std::fmt::Write;
 use std::fs::File;
 
 use crate::write_off::Fence;
-use crate::{ClusterFile, Error, Pin, Restores, Result, Upgrade, hash_of, validate};
+use crate::{Author, ClusterFile, Error, Pin, Restores, Result, Upgrade, hash_of, validate};
 
 impl ClusterFile {
     /// Equal for two copies only if they have the same history.
@@ -46,6 +46,9 @@ impl ClusterFile {
         for Upgrade { epoch, format, release } in &self.formats {
             let _ = writeln!(text, "format {epoch} {format} {release}");
         }
+        for Author { epoch, token } in &self.authors {
+            let _ = writeln!(text, "author {epoch} {token}");
+        }
         text + &self.credentials_until(self.epoch)
     }
 
@@ -61,6 +64,7 @@ impl ClusterFile {
         then.tokens.retain(|it| it.epoch <= epoch);
         then.revocations.retain(|it| it.epoch <= epoch);
         then.write_offs.retain(|it| it.epoch <= epoch);
+        then.authors.retain(|it| it.epoch <= epoch);
         then.formats.retain(|it| it.epoch <= epoch);
         then
     }
@@ -76,7 +80,7 @@ impl ClusterFile {
         let mut next = Self { epoch: other.epoch, pins: other.pins.clone(), ..self.clone() };
         (next.tokens, next.revocations) = (other.tokens.clone(), other.revocations.clone());
         (next.write_offs, next.formats) = (other.write_offs.clone(), other.formats.clone());
-        next.signatures = other.signatures.clone();
+        (next.authors, next.signatures) = (other.authors.clone(), other.signatures.clone());
         for (ours, theirs) in next.nodes.iter_mut().zip(&other.nodes) {
             (ours.retired, ours.survivor) = (theirs.retired, theirs.survivor);
         }

@@ -104,6 +104,7 @@ impl ClusterFile {
             tokens: Vec::new(),
             revocations: Vec::new(),
             write_offs: Vec::new(),
+            authors: Vec::new(),
             signatures: Vec::new(),
         }
     }
@@ -254,11 +255,16 @@ impl ClusterFile {
         Node {
             machine: if host == LOOPBACK { &name } else { machine.map_or(host, String::as_str) }
                 .to_owned(),
-            data_dir: last.data_dir.with_file_name(&name),
+            data_dir: self.data_dir_for(&name),
             lanes: last.lanes,
             weight: last.weight,
             ..node
         }
+    }
+
+    /// Where a node that is added keeps its data.
+    pub(crate) fn data_dir_for(&self, name: &str) -> std::path::PathBuf {
+        self.nodes.last().expect("a cluster has nodes").data_dir.with_file_name(name)
     }
 
     /// A warning, if some region has more nodes than groups to lead.

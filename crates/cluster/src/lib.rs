@@ -4,6 +4,7 @@
 //! was retired, and [`ClusterFile::topology`] replays that history to the same answer everywhere.
 
 mod address;
+mod authors;
 mod ballot;
 mod change;
 mod file;
@@ -11,6 +12,7 @@ mod fixed;
 mod history;
 mod layout;
 mod lookup;
+mod newest;
 mod pieces;
 mod placement;
 mod proof;
@@ -21,6 +23,7 @@ mod validate;
 pub mod write_off;
 
 pub use address::Address;
+pub use authors::Author;
 pub use ballot::{Electorate, Vote, ballot_above};
 pub use change::{Change, Lead};
 pub use file::*;

@@ -153,6 +153,12 @@ impl ClusterFile {
         Ok(next.with_signatures(sound))
     }
 
+    /// Whether its last signature is of this very history. A voter has then accepted it.
+    pub(crate) fn is_signed(&self, verifier: &Verifier) -> bool {
+        let last = &self.signatures[self.signatures.len().saturating_sub(1)..];
+        !self.signatories(last, verifier).is_empty()
+    }
+
     /// Who has signed this history. Votes count only under one ballot, which is that of the first.
     fn signatories<'a>(
         &self,

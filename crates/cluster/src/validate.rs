@@ -40,6 +40,7 @@ pub(crate) fn check(cluster: &ClusterFile) -> Verdict {
     check_nodes(cluster)?;
     cluster.check_credentials()?;
     cluster.check_write_offs()?;
+    cluster.check_authors()?;
     cluster.check_formats()?;
     check_pins(cluster)
 }
@@ -293,6 +294,11 @@ pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
     require!(
         old.write_offs_until(old.epoch).eq(new.write_offs_until(old.epoch)),
         "it rewrites the write-offs of epoch {} or earlier",
+        old.epoch
+    );
+    require!(
+        old.authors_until(old.epoch).eq(new.authors_until(old.epoch)),
+        "it rewrites the authors of epoch {} or earlier",
         old.epoch
     );
     Ok(())

@@ -127,3 +127,22 @@ fn a_copy_that_an_earlier_release_wrote_takes_no_unsigned_epoch() {
         "it takes an epoch that nobody signed"
     );
 }
+
+#[test]
+fn a_voter_takes_a_change_in_anothers_name_only_if_a_voter_has_accepted_it() {
+    let (folder, mut base) = founded();
+    let secrets = base.secrets().unwrap();
+    let (signer, verifier) = (secrets.node_signer("node0").unwrap(), secrets.verifier().unwrap());
+    let unnamed = adding("new");
+    let adas = base.attributed(unnamed.clone(), "ada", &verifier).unwrap();
+    assert_eq!(base.with(&adas).unwrap().author_of(base.epoch + 1), Some("ada"));
+    assert!(base.attributed(adas.clone(), "bob", &verifier).is_err());
+
+    let voter = (folder.path(), Some(&signer));
+    base.signed_vote(voter, 1, Some(&adas)).unwrap();
+    let promise = base.signed_vote(voter, 2, None).unwrap();
+    base.signatures.extend(promise.signature);
+    assert_eq!(base.attributed(adas.clone(), "bob", &verifier).unwrap(), adas);
+    let forged = Change { by: adas.by, ..adding("other") };
+    assert!(base.attributed(forged, "bob", &verifier).is_err());
+}

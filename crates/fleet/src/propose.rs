@@ -69,12 +69,13 @@ impl Proposer<'_> {
         let (deadline, mut bids) = (Instant::now() + MAJORITY_WAIT, 0);
         let (mut ballot, mut is_proposed) = (ballot_above(0, rand::random()), false);
         while assembly.electorate.nodes().next().is_some() {
-            let setback = match self.ask(&assembly, ballot, None)? {
+            let setback = match self.ask(&assembly, ballot, None, None)? {
                 Ok(promises) => {
                     let latest = promises.into_iter().max_by_key(|vote| vote.accepted);
-                    let change = latest.and_then(|vote| vote.change).unwrap_or(ours.clone());
+                    let Vote { change, signature, .. } = latest.unwrap_or_default();
+                    let change = change.unwrap_or(ours.clone());
                     is_proposed |= change.repeats(ours);
-                    match self.ask(&assembly, ballot, Some(&change))? {
+                    match self.ask(&assembly, ballot, Some(&change), signature)? {
                         Ok(votes) => return self.conclude(change, votes).map(Some),
                         Err(setback) => {
                             // No ballot may be used for two changes.
@@ -178,16 +179,19 @@ impl Proposer<'_> {
         here.map(|it| it.0).collect()
     }
 
-    /// One phase. It returns the votes of a majority as soon as it has them.
+    /// One phase. It returns the votes of a majority as soon as it has them. `accepted` shows that a voter has
+    /// taken the change before, so that it may be in another's name.
     fn ask(
         &self,
         Assembly { electorate, by_folder }: &Assembly,
         ballot: u64,
         change: Option<&Change>,
+        accepted: Option<EpochSignature>,
     ) -> Result<Result<Vec<Vote>, Setback>> {
         let text = change.map(Change::to_text).transpose().map_err(|why| anyhow!(why))?;
-        let request =
-            VoteOnChangeRequest { node: 0, base: self.base.to_text()?, ballot, change: text };
+        let mut base = self.base.clone();
+        base.signatures.extend(accepted);
+        let request = VoteOnChangeRequest { node: 0, base: base.to_text()?, ballot, change: text };
         let ask = async |node: NodeId| {
             if by_folder.contains(&node) {
                 let vote = self.vote_for(node, ballot, change);

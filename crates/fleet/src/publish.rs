@@ -172,7 +172,7 @@ impl Canvass {
         let _lock = self.newest.lock_for_change()?;
         let mut base = with_authority(self.newest.adopt(&self.newest)?);
         loop {
-            let ours = change_of(&base)?;
+            let ours = Change { by: base.own_operator()?, ..change_of(&base)? };
             if let Some(secrets) = base.secrets().filter(|_| !ours.add.is_empty()) {
                 secrets.check_authority()?;
             }

@@ -38,20 +38,15 @@ pub fn open(
         !folder.join(RESTORING).exists(),
         "a restore is filling {whose}, or was killed: let it end, or empty the folder and restore again"
     );
-    match cluster.remembered_in(&folder) {
-        Some(earlier) => cluster.check_unedited(&earlier, &whose)?,
-        None => compare_with_peers(cluster, node)?,
+    if cluster.remembered_in(&folder).is_none() {
+        compare_with_peers(cluster, node)?;
     }
-    let opened = match Store::open(&folder, &label(cluster, node), options) {
+    match Store::open(&folder, &label(cluster, node), options) {
         Err(OpenError::Foreign { what: "shape", found, expected, .. }) => {
-            return Err(cluster
-                .edited("the cluster and this node", &expected, &whose, &found)
-                .into());
+            Err(cluster.edited("the cluster and this node", &expected, &whose, &found).into())
         }
-        opened => opened?,
-    };
-    cluster.remember_in(&folder)?;
-    Ok(opened)
+        opened => Ok(opened?),
+    }
 }
 
 /// For an empty folder, which would be labelled with whatever the file says. This only spares the

@@ -11,6 +11,7 @@
 //! A node that is told to stop hands over its leads, and then ends as in a crash, which must be safe.
 
 mod archive;
+mod commands;
 mod copied;
 mod crew;
 mod folder;
@@ -22,6 +23,7 @@ mod leave;
 mod log_output;
 mod mark;
 mod moved;
+mod newest_file;
 mod nonces;
 mod observe;
 mod pace;
@@ -61,6 +63,7 @@ pub use folder::{RESTORING, migrate};
 pub use log_output::LogOutput;
 pub use meridian_engine::relay::DIRECT_PEERS_MAX;
 pub use meridian_store::{EXIT_DISK_FAILED, OpenError};
+pub use newest_file::{caught_up, take_file};
 pub use observe::resident_bytes;
 pub use restore::{Founders, GroupBuilder};
 pub use service::thread_serves_callers;
@@ -87,6 +90,10 @@ struct Node {
     folder: std::path::PathBuf,
     /// The newest cluster file that it follows.
     cluster: ArcSwap<ClusterFile>,
+    newest_file: Arc<newest_file::Keeper>,
+    /// Why it does not follow the cluster file that is on its host.
+    file_trouble: parking_lot::Mutex<Option<String>>,
+    commands: commands::Record,
     /// Held from reading the file to following it, so that epochs are followed in order.
     following: parking_lot::Mutex<()>,
     followers: parking_lot::Mutex<meridian_cluster::Followers>,
@@ -105,7 +112,7 @@ struct Node {
     /// The wallets that it has memory for, over all its replicas.
     wallets_max: u64,
     is_leaving: AtomicBool,
-    /// Times that a peer's cluster file had parted from ours, or could not be saved.
+    /// Times that a peer's cluster file had parted from ours or could not be saved, or our own was unusable.
     files_refused: AtomicU64,
     last_survey: observe::Latest<observe::Survey>,
     last_serving: observe::Latest<Result<(), String>>,

@@ -1,7 +1,7 @@
 //! Follows the cluster file, which is how nodes are added, drained and rebalanced, and masters changed.
 //!
 //! A file that is faulty, or that does not continue the one we follow, is reported and ignored:
-//! an operator's slip must not stop a running node.
+//! an operator's slip must not stop a running node. One that is only older gets its later epochs back.
 //!
 //! A new epoch comes from whoever made it, or from a peer: see `spread`. Either
 //! way it must be proved, and goes into the file first. So a node never follows an epoch that a restart would forget.
@@ -9,6 +9,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use meridian_cluster::{Change, ClusterFile, Vote};
@@ -137,6 +138,7 @@ impl Node {
         base: ClusterFile,
         ballot: u64,
         change: Option<Change>,
+        caller: String,
     ) -> meridian_cluster::Result<Option<Vote>> {
         let vote = move || {
             if self.cluster.load().epoch != base.epoch {
@@ -146,6 +148,12 @@ impl Node {
                 self.access.check_first_list(&base, change)?;
             }
             let keys = self.keys();
+            let change = match (change, &keys) {
+                (Some(change), Some(keys)) => {
+                    Some(base.attributed(change, &caller, &keys.verifier)?)
+                }
+                (change, _) => change,
+            };
             let voter = (&*self.folder, keys.as_ref().map(|it| &it.signer));
             base.signed_vote(voter, ballot, change.as_ref()).map(Some)
         };
@@ -174,18 +182,27 @@ impl Node {
             }
             if seen.as_ref() != Some(&text) {
                 let followed = match &text {
-                    Ok(text) => ClusterFile::parse(text, &path).and_then(|next| self.follow(next)),
+                    Ok(text) => {
+                        ClusterFile::parse(text, &path).and_then(|it| self.follow_found(it))
+                    }
                     Err(kind) => {
                         let (path, cause) = (path.clone(), (*kind).into());
                         Err(meridian_cluster::Error::Io { action: "read", path, cause })
                     }
                 };
-                if let Err(error) = followed {
+                if let Err(error) = &followed {
                     tracing::error!(%error, "keeping the previous cluster file");
+                    self.files_refused.fetch_add(1, Relaxed);
                 }
+                *self.file_trouble.lock() = followed.err().map(|it| it.to_string());
                 seen = Some(text);
             }
         }
+    }
+
+    fn follow_found(&self, found: ClusterFile) -> meridian_cluster::Result<()> {
+        let newest = found.extended_by(&self.cluster.load())?;
+        self.follow(crate::newest_file::put_back(&found, newest))
     }
 
     fn follow(&self, next: ClusterFile) -> meridian_cluster::Result<()> {
@@ -212,10 +229,8 @@ impl Node {
         let next = Arc::new(next);
         self.cluster.store(next.clone());
         self.transport.file_versions.followed(next.epoch);
-        if next.nodes.len() > current.nodes.len()
-            && let Err(error) = next.remember_in(&self.folder)
-        {
-            tracing::warn!(%error, "the data folder does not remember the new nodes");
+        if next.epoch > current.epoch {
+            self.newest_file.keep(next);
         }
         Ok(())
     }

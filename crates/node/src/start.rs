@@ -20,6 +20,7 @@ use crate::crew::Crew;
 use crate::keys::Keys;
 use crate::lane::{Driver, Lanes, Surroundings};
 use crate::mark::MarkFile;
+use crate::newest_file::Keeper;
 use crate::nonces::TokenFile;
 use crate::pace::{SharedPeriod, spawn_runtime};
 use crate::past::PastFile;
@@ -54,7 +55,7 @@ pub fn create(cluster: &ClusterFile, name: &str) -> anyhow::Result<()> {
     Ok(cluster.remember_in(&folder)?)
 }
 
-/// Returns only if the node cannot start. `backup` is for the console to show.
+/// `cluster` is as [`caught_up`](crate::caught_up) gives it. Returns only if the node cannot start. `backup` is for the console to show.
 pub fn run(
     cluster: ClusterFile,
     name: &str,
@@ -128,11 +129,16 @@ pub fn run(
     let neighbours = cluster.active_nodes().filter(|(_, node)| node.api.host == entry.api.host);
     let wallets_max = limits::wallets_within(crate::host::memory_bytes(neighbours.count()));
     let cluster = ArcSwap::from_pointee(cluster);
+    let newest_file = Keeper::start(folder.clone())?;
+    newest_file.keep(cluster.load_full());
     let node = Arc::new(Node {
         id,
         options,
         folder: folder.clone(),
         cluster,
+        newest_file,
+        file_trouble: None.into(),
+        commands: crate::commands::Record::open(&folder),
         lanes,
         transport,
         clock,

@@ -43,7 +43,9 @@ impl FaultToken {
     }
 
     fn file(&self) -> ClusterFile {
-        ClusterFile::load(&self.cluster.path).unwrap_or_else(|_| self.cluster.clone())
+        let found =
+            ClusterFile::load(&self.cluster.path).and_then(|it| it.extended_by(&self.cluster));
+        found.as_ref().unwrap_or(&self.cluster).caught_up_on_this_host()
     }
 
     fn open(&self, datagram: &[u8]) -> Option<Message> {

@@ -147,6 +147,7 @@ pub fn up(args: UpArgs) -> Result<()> {
     let mut fleet = if path.exists() {
         let cluster = ClusterFile::load(path)?;
         args.check_against(&cluster)?;
+        let cluster = cluster.adopt(&cluster.caught_up_on_this_host())?;
         let cluster = cluster.state_restores(LocalLayout::RESTORES)?;
         Fleet::of(&std::env::current_exe()?, cluster, lifetime)
     } else {
@@ -250,7 +251,7 @@ async fn attend(fleet: &Fleet) -> Result<()> {
 }
 
 pub fn down(args: DownArgs) -> Result<()> {
-    let cluster = ClusterFile::load(args.dir.join(FILE_NAME))?;
+    let cluster = ClusterFile::load(args.dir.join(FILE_NAME))?.caught_up_on_this_host();
     let stopped = Fleet::of(&std::env::current_exe()?, cluster, Lifetime::Detached).stop_all()?;
     args.output.print(&json!({ "stopped": stopped }), |_| {
         format!("Stopped {stopped} processes. The data stays in {}.", args.dir.display())

@@ -1,6 +1,7 @@
 //! The operator's commands: making a cluster, running it on one host, watching it and changing it.
 
 pub mod cert;
+pub mod changes;
 mod disks;
 pub mod drill;
 mod guards;

@@ -91,6 +91,8 @@ struct NodeReport {
     not_serving_because: Option<String>,
     /// If it is slow or hangs.
     disk_trouble: Option<String>,
+    /// Why it does not follow the cluster file on its host.
+    cluster_file_trouble: Option<String>,
     archived_runs_lacking: u64,
     archive_failure: Option<String>,
     disk: Option<DiskReport>,
@@ -209,6 +211,8 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
                 archived_runs_lacking: it.archived_runs_lacking,
                 archive_failure: Some(it.archive_failure.clone()).filter(|it| !it.is_empty()),
                 disk_trouble: Some(it.disk_trouble.clone()).filter(|it| !it.is_empty()),
+                cluster_file_trouble: Some(it.cluster_file_trouble.clone())
+                    .filter(|it| !it.is_empty()),
                 disk: it.disk_space.map(DiskReport::from),
                 sick_because: Some(it.sick_because.clone()).filter(|it| !it.is_empty()),
                 error_bound_us: it.error_bound_nanos.map(|it| it.unsigned_abs().div_ceil(1000)),
@@ -372,7 +376,10 @@ fn render(report: &Report) -> String {
         text +=
             &format!("{} shards cannot commit, such as those of {group}.\n", report.shards_stopped);
     }
-    for NodeReport { name, detours, .. } in &report.nodes {
+    for NodeReport { name, detours, cluster_file_trouble, .. } in &report.nodes {
+        text.extend(cluster_file_trouble.iter().map(|why| {
+            format!("{name} ignores the cluster file on its host, so mend that before it restarts: {why}\n")
+        }));
         text.extend(detours.iter().map(|(peer, through)| {
             format!("The link from {name} to {peer} is cut. Its traffic goes through {through}.\n")
         }));

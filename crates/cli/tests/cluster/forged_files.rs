@@ -107,7 +107,8 @@ fn known_bug_a_node_that_missed_a_revocation_answers_that_token_until_it_reaches
 fn known_bug_one_key_and_a_revoked_token_give_a_false_file_to_a_stale_node_of_three() {
     let is_misled = {
         let hosts = with_a_stale_node();
-        let (old, change) = (hosts.file("ada"), adding("ada-2"));
+        let (old, change) =
+            (hosts.file("ada"), Change { by: Some("ada".into()), ..adding("ada-2") });
         let thief = Courier::new(&old, Role::Operator, PATIENCE).unwrap();
         let (base, text) = (old.to_text().unwrap(), change.to_text().ok());
         let vote = thief.vote(VoteOnChangeRequest { node: 2, base, ballot: 1, change: text });

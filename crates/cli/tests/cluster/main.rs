@@ -46,6 +46,7 @@ mod old_files;
 mod old_keys;
 mod operators;
 mod payments;
+mod put_back_files;
 mod raw;
 mod rebuilding;
 mod references;

@@ -177,15 +177,34 @@ fn a_host_with_no_node_takes_faults_until_one_node_tells_it_of_the_revocation() 
 }
 
 #[test]
-#[should_panic(expected = "only the logs say who")]
-fn known_bug_nothing_but_the_logs_says_who_revoked_a_token() {
-    let [before, after] = {
-        let cluster = Cluster::start();
-        let token = add(&cluster, "ada-lovelace --role operator");
-        let text = || std::fs::read_to_string(&cluster.fleet.cluster().path).unwrap();
-        let before = text();
-        run_with(&cluster, &token, "token revoke payer").succeeds();
-        [before, text()].map(|it| it.matches("ada-lovelace").count())
-    };
+fn the_cluster_file_says_who_revoked_a_token() {
+    let cluster = Cluster::start();
+    let token = add(&cluster, "ada-lovelace --role operator");
+    let text = || std::fs::read_to_string(&cluster.fleet.cluster().path).unwrap();
+    let before = text();
+    run_with(&cluster, &token, "token revoke payer").succeeds();
+    let [before, after] = [before, text()].map(|it| it.matches("ada-lovelace").count());
     assert!(after > before, "only the logs say who gave the command");
+    let said = cluster.run("changes").succeeds();
+    assert!(said.contains("Epoch 1, by operator: adds"), "{said}");
+    assert!(said.contains("Epoch 2, by ada-lovelace: revokes payer"), "{said}");
+}
+
+#[test]
+fn a_node_still_says_who_gave_a_write_off_after_a_restart() {
+    let mut hosts = Hosts::start(&layout(1));
+    let nodes = ["node0", "node1", "node2"];
+    nodes.into_iter().for_each(|node| hosts.power_off(node));
+    nodes[..2].iter().for_each(|node| hosts.boot(node));
+    eventually("it goes ahead", || {
+        hosts.run(OPERATOR, "release --write-off node2 --accept-data-loss").0.status.success()
+    });
+    hosts.power_off("node0");
+    hosts.boot("node0");
+    eventually("the restarted node tells of it", || {
+        let said = hosts.run(OPERATOR, "changes").succeeds();
+        said.contains("on node0, by operator: write-off: freeze of 1 replicas")
+            && said.contains("by operator: begins generation 1")
+            && said.contains("node2 does not answer")
+    });
 }

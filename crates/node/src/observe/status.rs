@@ -195,6 +195,13 @@ impl Node {
                 "it waits for a peer's newer cluster file; if that lasts, copy it here".into()
             );
         }
+        let (evidence, now) = (self.mark.rollback_evidence(), self.clock.read().counter);
+        if evidence.fences(self.cluster.load().epoch, now) {
+            return Err("it may have been written off: its time masters name a write-off that it \
+                        lacks, or have not answered since it was paused. Start them, and give it \
+                        the newest cluster file"
+                .into());
+        }
         match self.clock_behind().map_err(|refusal| refusal.to_string())? {
             Span::ZERO => Ok(()),
             by => Err(behind(by, self.cluster.load().settings.time_offset_s)),
@@ -292,6 +299,8 @@ impl Node {
             certificates_refused: self.transport.credentials.refused().into_iter().collect(),
             shards_led: led().map(|group| cluster.sharding().shards_in(group.group)).sum(),
             groups_led: led().count() as u32,
+            cluster_file_trouble: self.file_trouble.lock().clone().unwrap_or_default(),
+            commands: if with_groups { self.commands.last() } else { Vec::new() },
             disk_trouble: disk.trouble().unwrap_or_default(),
             release: meridian_model::RELEASE.into(),
             format: meridian_model::FORMAT,

@@ -44,7 +44,7 @@ impl Node {
             ("tokens_refused", "Calls turned away because of their token.", self.access.refused()),
             (
                 "cluster_files_refused",
-                "Times the node could not take a peer's cluster file.",
+                "Times the node could not take a peer's cluster file, or the one on its host.",
                 self.files_refused.load(Relaxed),
             ),
             (

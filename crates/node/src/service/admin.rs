@@ -48,6 +48,8 @@ impl Queue {
 
 /// How often a release looks for its replicas' rulings.
 const RULING_POLL: Duration = Duration::from_millis(20);
+/// A command may be needed just because the disk hangs.
+const RECORDING_WAIT: Duration = Duration::from_secs(1);
 const RULING_WAIT: Duration = Duration::from_secs(4);
 
 impl Admin {
@@ -74,6 +76,13 @@ impl Admin {
             )));
         }
         require(call, Role::Operator)
+    }
+
+    /// Before the command acts.
+    async fn record(&self, token: String, what: String) {
+        let node = self.0.clone();
+        let saving = spawn_blocking(move || node.commands.add(token, what));
+        _ = tokio::time::timeout(RECORDING_WAIT, saving).await;
     }
 
     fn check_has_the_newest_file(&self) -> Result<(), Status> {
@@ -140,6 +149,7 @@ impl pb::admin_server::Admin for Admin {
     ) -> Result<Response<pb::ReleaseReply>, Status> {
         self.require_operator(&call, &call.get_ref().countersignature).await?;
         self.check_has_the_newest_file()?;
+        let token = caller(&call).permit.name.clone();
         let pb::ReleaseRequest { replicas, write_off, epoch, era: mark_id, .. } = call.into_inner();
         let lost = match self.nodes(&write_off) {
             Ok(lost) => lost,
@@ -165,6 +175,9 @@ impl pb::admin_server::Admin for Admin {
                 "its disk may lack writes, since its folder is a copy, or its log ends early or in \
                  a bad write; bring back the missing nodes or write them off",
             ));
+        }
+        if lost.is_empty() {
+            self.record(token, format!("release of {} replicas", replicas.len())).await;
         }
         let mut views: BTreeMap<_, _> = replicas.iter().map(|it| (it.group, it.view)).collect();
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());
@@ -223,6 +236,7 @@ impl pb::admin_server::Admin for Admin {
         self.require_operator(&call, &call.get_ref().countersignature).await?;
         self.check_has_the_newest_file()?;
         self.check_has_not_moved(false)?;
+        let token = caller(&call).permit.name.clone();
         let pb::WriteOffRequest { command, freezes, installs, .. } = call.into_inner();
         let mut orders = BTreeMap::new();
         for pb::write_off_request::Freeze { group, generation, view } in freezes {
@@ -243,6 +257,11 @@ impl pb::admin_server::Admin for Admin {
         if let Some((group, _)) = orders.range(self.0.cluster.load().groups..).next() {
             return Err(Status::invalid_argument(format!("the cluster has no group {group}")));
         }
+        if let Some(first) = orders.values().next() {
+            let step =
+                if matches!(first, WriteOffOrder::Freeze { .. }) { "freeze" } else { "install" };
+            self.record(token, format!("write-off: {step} of {} replicas", orders.len())).await;
+        }
         for (group, order) in orders {
             self.0.lanes.tell(self.0.lanes.of_group(group), Input::WriteOff { group, order });
         }
@@ -258,6 +277,7 @@ impl pb::admin_server::Admin for Admin {
         if group >= self.0.cluster.load().groups {
             return Err(Status::invalid_argument(format!("the cluster has no group {group}")));
         }
+        self.record(caller(&call).permit.name.clone(), format!("resume of group {group}")).await;
         tracing::warn!(group, "the operator lets a replica take transfers again");
         self.0.lanes.tell(self.0.lanes.of_group(group), Input::Resume { group });
         Ok(Response::new(pb::ResumeReply {}))
@@ -318,7 +338,10 @@ impl pb::admin_server::Admin for Admin {
             Ok(base) => {
                 // The base may have brought the token's revocation.
                 permit.check_live()?;
-                self.1.saving.in_turn(self.0.clone().vote(base, ballot, change)).await
+                self.1
+                    .saving
+                    .in_turn(self.0.clone().vote(base, ballot, change, permit.name.clone()))
+                    .await
             }
             Err(error) => Err(error),
         };
