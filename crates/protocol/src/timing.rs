@@ -118,9 +118,10 @@ pub const COPY_PATIENCE_MAX: Span = ms(600_000);
 pub const REPAIR_OVERDUE: Span = ms(5_000);
 /// A group must have had no leader for this long before its survivors say that they lack a majority.
 pub const LEADERLESS: Span = ms(5_000);
-/// A node that has not asked its masters for so long may have been written off meanwhile, which takes longer.
+/// A node that has not asked its masters for so long may have been written off meanwhile. That takes no less.
 pub const UNASKED_MAX: Span = ms(3_000);
-const _: () = assert!(UNASKED_MAX.as_nanos() < LEADERLESS.as_nanos());
+const _: () =
+    assert!(UNASKED_MAX.as_nanos() <= ORPHANED.as_nanos() + meridian_model::LEASE_WAIT.as_nanos());
 /// When most of a group's voters have restarted, each node that they ask has this long to be offered a newer
 /// cluster file. It is the only defence against hosts that were all restored with their old ones.
 pub const NEWER_FILE: Span = ms(2_000);

@@ -37,27 +37,32 @@ fn what_two_sleepers_say_on_waking_is_below_every_later_answer() -> Result<(), V
 
 /// Node 4 has stamped a `Now`, and sleeps with node 5 before the reply may leave. All sources step back meanwhile.
 /// The two wake on the old line, far beyond what they have saved, open each other's gates, and restart.
+/// After the longer sleep they wait for their masters instead, since they may have been written off.
 #[test]
 fn a_now_that_sleeps_at_the_gate_is_below_every_later_answer() -> Result<(), Violation> {
-    let shape = Shape { nodes: 6, groups: 6, clock_width: ms(15), ..Shape::default() };
-    let mut bank = Bank::open(shape, None)?;
-    bank.insist(4, &Request::Now)?;
-    let call = bank.send(4, Request::Now);
-    bank.world.run_for(ms(5))?;
-    assert!(bank.world.calls()[call].reply().is_none());
-    bank.part(&[0, 1, 2, 3], &[4, 5], ms(4_500));
-    for node in [4, 5] {
-        bank.world.inject(Fault::Pause { node, length: ms(4_000) });
-        bank.world.inject(Fault::SlowTime { node, lag: ms(300), length: ms(4_300) });
-        bank.world.inject(Fault::SlowDisk { node, length: ms(4_300) });
+    for (sleep, is_answered) in [(ms(1_900), true), (ms(4_000), false)] {
+        let shape = Shape { nodes: 6, groups: 6, clock_width: ms(15), ..Shape::default() };
+        let mut bank = Bank::open(shape, None)?;
+        bank.insist(4, &Request::Now)?;
+        let call = bank.send(4, Request::Now);
+        bank.world.run_for(ms(5))?;
+        assert!(bank.world.calls()[call].reply().is_none());
+        bank.part(&[0, 1, 2, 3], &[4, 5], sleep + ms(500));
+        for node in [4, 5] {
+            bank.world.inject(Fault::Pause { node, length: sleep });
+            bank.world.inject(Fault::SlowTime { node, lag: ms(300), length: sleep + ms(300) });
+            bank.world.inject(Fault::SlowDisk { node, length: sleep + ms(300) });
+        }
+        bank.step(ms(-2_000));
+        bank.world.run_for(sleep + ms(200))?;
+        let said = bank.world.calls()[call].reply().and_then(timestamp_of);
+        assert_eq!(said.is_some(), is_answered);
+        bank.restart([4, 5])?;
+        let told = bank.insist(0, &Request::Now)?;
+        assert!(Some(told) > said, "{} below", said.unwrap() - told);
+        bank.world.judge_timing()?;
     }
-    bank.step(ms(-2_000));
-    bank.world.run_for(ms(4_200))?;
-    let said = bank.world.calls()[call].reply().and_then(timestamp_of).expect("it was answered");
-    bank.restart([4, 5])?;
-    let told = bank.insist(0, &Request::Now)?;
-    assert!(told > said, "{} below", said - told);
-    bank.world.judge_timing()
+    Ok(())
 }
 
 /// Nodes 4 and 5 are a majority of group 4. They sleep through a step forward, and wake cut off.
