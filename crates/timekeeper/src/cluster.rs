@@ -193,7 +193,7 @@ pub fn ask_protections(cluster: &ClusterFile) -> Result<BTreeMap<&str, Protectio
     ask_each(cluster, masters.chain(references), question, answer)
 }
 
-fn ask_each<'a, T>(
+pub(crate) fn ask_each<'a, T>(
     cluster: &ClusterFile,
     servers: impl Iterator<Item = (&'a str, &'a Address)>,
     question: impl Fn(u64, Option<&Key>) -> Vec<u8>,

@@ -1,0 +1,24 @@
+//! Tells the masters of a write-off. Nodes tell only their own region's, and a region may have no node left.
+
+use anyhow::Result;
+use meridian_clock::ntp::Key;
+use meridian_clock::reminders::{decode_answer, encode_question};
+use meridian_cluster::ClusterFile;
+use meridian_time::Reminder;
+
+use crate::cluster::ask_each;
+
+/// Returns whether most of that region's masters now know of the file's last write-off.
+pub fn tell_masters(cluster: &ClusterFile, region: u16) -> Result<bool> {
+    let count = cluster.last_write_off(cluster.epoch).into();
+    let masters = || cluster.masters_to_ask(region).map(|it| (it.name.as_str(), &it.address));
+    let mut fewest = usize::MAX;
+    for id in Reminder::OF_A_WRITE_OFF.map(|subject| Reminder::id(&cluster.id, subject)) {
+        let question =
+            |round, key: Option<&Key>| encode_question(Reminder { id, count, round }, key).to_vec();
+        let answer =
+            |datagram: &[u8], key: Option<&Key>| Some((decode_answer(datagram, key)?.round, ()));
+        fewest = fewest.min(ask_each(cluster, masters(), question, answer)?.len());
+    }
+    Ok(2 * fewest > masters().count())
+}
