@@ -79,8 +79,7 @@ impl Scene {
             counter: lane.turn.now,
             interval: Ok(meridian_time::Interval { earliest: zero, latest: zero }),
             cover: None,
-            may_witness: true,
-            run: Default::default(),
+            checked_at: Monotonic::ZERO,
             load: Default::default(),
         });
         let state = ReplicaState {
