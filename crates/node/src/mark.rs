@@ -15,7 +15,7 @@ use arc_swap::ArcSwap;
 use meridian_cluster::ClusterFile;
 use meridian_engine::{ProvedPast, RollbackEvidence};
 use meridian_model::NodeId;
-use meridian_store::{Mark, Remembered, Rememberers, Store, Unproved};
+use meridian_store::{Epochs, Mark, Remembered, Rememberers, Store, Unproved};
 use meridian_time::{Generation, Monotonic, Reminder};
 use meridian_timekeeper::{Reminding, random, shared_memory::open};
 use parking_lot::Mutex;
@@ -79,7 +79,8 @@ impl MarkFile {
             }
         };
         let (past, masters) = (mark.past_or(on_disk), rememberers(cluster, me));
-        let remembered = Remembered::new((&cluster.id, me), cluster.epoch, past, masters, random());
+        let remembered =
+            Remembered::new((&cluster.id, me), epochs(cluster), past, masters, random());
         let taken = Self {
             file,
             mark: mark.into(),
@@ -95,7 +96,7 @@ impl MarkFile {
     /// Takes the masters and the epoch from a new cluster file.
     pub fn follow(&self, cluster: &ClusterFile, me: NodeId) {
         self.remember(|it| {
-            it.follow(cluster.epoch, rememberers(cluster, me));
+            it.follow(epochs(cluster), rememberers(cluster, me));
         });
     }
 
@@ -165,7 +166,7 @@ impl MarkFile {
 }
 
 impl Reminding for MarkFile {
-    fn reminders(&self, now: Monotonic) -> Option<([Reminder; 2], Vec<String>)> {
+    fn reminders(&self, now: Monotonic) -> Option<(Vec<Reminder>, Vec<String>)> {
         self.remember(|it| Some((it.reminders(now)?, it.masters.names.clone())))
     }
 
@@ -174,11 +175,13 @@ impl Reminding for MarkFile {
     }
 }
 
+fn epochs(cluster: &ClusterFile) -> Epochs {
+    Epochs { newest: cluster.epoch, write_off: cluster.last_write_off(cluster.epoch) }
+}
+
 fn rememberers(cluster: &ClusterFile, me: NodeId) -> Rememberers {
-    let node = &cluster.nodes[usize::from(me)];
-    let masters = cluster.masters_to_ask(node.region);
-    let masters = masters.filter(|it| it.machine != node.machine);
-    Rememberers::new(masters.map(|it| it.name.clone()).collect(), cluster.settings.liars as usize)
+    let masters = cluster.masters_to_ask(cluster.nodes[usize::from(me)].region);
+    Rememberers::new(masters.map(|it| it.name.clone()).collect())
 }
 
 fn since_1970(time: SystemTime) -> Duration {

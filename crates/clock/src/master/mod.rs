@@ -21,7 +21,7 @@ mod source;
 mod status;
 mod steering;
 
-use meridian_time::{Interval, Monotonic, Reminder, Span, Timestamp};
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -134,8 +134,9 @@ pub struct Master {
     faults: Faults,
     counts: Counts,
     unsaved_count: Option<reminders::Record>,
-    /// The last records of the counts that go to the disk, and whether each is yet to be taken.
-    on_disk: [(reminders::RecordBytes, bool); Reminder::ON_DISK.len()],
+    /// The last records of the counts that go to the disk, by place.
+    on_disk: std::collections::BTreeMap<usize, reminders::RecordBytes>,
+    due_on_disk: Option<reminders::Record>,
     answered: u64,
     dropped: Dropped,
     pub planted: Planted,
@@ -180,6 +181,7 @@ impl Master {
             counts: Counts::default(),
             unsaved_count: None,
             on_disk: Default::default(),
+            due_on_disk: None,
             answered: 0,
             dropped: Dropped::default(),
             planted: Planted::default(),
@@ -291,11 +293,9 @@ impl Master {
         self.unsaved_count.take()
     }
 
-    /// A changed record that is to outlast a reboot too, with its offset in that file.
+    /// To be taken after each answer: a changed record that is to outlast a reboot too, with its offset in that file.
     pub fn take_disk_record(&mut self) -> Option<reminders::Record> {
-        let (place, it) = self.on_disk.iter_mut().enumerate().find(|it| it.1.1)?;
-        it.1 = false;
-        Some((place * reminders::RECORD_BYTES, it.0))
+        self.due_on_disk.take()
     }
 
     /// Takes on a master's fault, or heals. Faults of the oscillator are the driver's to apply.
