@@ -22,7 +22,7 @@ Only the last was built. The others fell on paper.
   What is left to agree on is who may *narrow* an interval. That can be granted after the fact: two answers with the same pledge prove that
   nobody else can have had a backer in between. So there is no lease and no term, and a restart that forgets a pledge only costs width.
 
-[clock.md](../docs/clock.md#the-references) describes it. `models/time.pml` has 2,175,362 states, and finds each of seven planted faults.
+[Masters that slew](masters-that-slew.md) have since replaced it. `models/time.pml` has 2,175,362 states, and finds each of seven planted faults.
 
 ## What it costs
 `meridian clock-bench --clients 1000 --seconds 3`, one run each, on a machine with a load average of about 40:
