@@ -25,9 +25,9 @@ pub(crate) struct Answer {
 /// Each of the three intervals holds the one before it.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Time {
-    /// It holds the master's clock, and its source's time plus the offset.
+    /// It holds the source's time plus the offset, and the master's clock unless that would make it too wide.
     pub interval: Interval,
-    /// It also holds the source's time plus any offset that another master may have instead.
+    /// It also holds that clock, and the source's time plus any offset that another master may have instead.
     pub across_offsets: Interval,
     /// It also holds all that the source has lately said.
     pub cover: Interval,

@@ -296,8 +296,7 @@ impl Client {
         }
     }
 
-    /// With no `cover`, the interval is enough to order by, however old it gets.
-    fn adopt(&mut self, mut interval: Interval, cover: Option<Interval>, now: Monotonic) {
+    fn adopt(&mut self, mut interval: Interval, cover: Interval, now: Monotonic) {
         let first_asked = self.sources.iter().filter_map(Source::first_asked).min();
         let mut expires = first_asked.unwrap_or(NEVER) + SAMPLE_LIFE;
         if let Some((last, reading)) = self.agreed.zip(self.read(now).ok())
@@ -308,8 +307,8 @@ impl Client {
             }
             (interval, expires) = (reading.interval, expires.min(last.expires));
         }
-        let stale_from = cover.map_or(Monotonic::MAX, |_| now + self.options.window() + FRESH);
-        let cover = cover.unwrap_or(interval).hull(interval);
+        let fresh = if self.needs_covers() { self.options.window() + FRESH } else { Span::MAX };
+        let (cover, stale_from) = (cover.hull(interval), now + fresh);
         let heard = self.sources.iter().filter(|it| it.first_asked().is_some());
         let offsets = heard.filter_map(|it| Some(it.last_time()?.offset));
         self.agreed = Some(Agreed {
@@ -321,23 +320,31 @@ impl Client {
         });
     }
 
-    fn cover(&self, interval: Interval, heard: &[[Interval; 3]]) -> Option<Interval> {
+    /// Not if every quorum is a strong one.
+    fn needs_covers(&self) -> bool {
         let Quorums { time, strong, .. } = self.quorums();
-        if time >= strong && !self.options.has_far_regions || self.planted.is(Mistake::NoCover) {
-            return None;
+        (time < strong || self.options.has_far_regions) && !self.planted.is(Mistake::NoCover)
+    }
+
+    fn cover(&self, interval: Interval, heard: &[[Interval; 3]]) -> Interval {
+        let Quorums { time, strong, .. } = self.quorums();
+        let by = |quorum, kind: fn([Interval; 3]) -> Interval| {
+            agreed_by(quorum, &Vec::from_iter(heard.iter().map(|&it| kind(it).hull(it[0]))))
+        };
+        if !self.needs_covers() {
+            return by(time, |[_, across_offsets, _]| across_offsets).unwrap_or(interval);
         }
-        let covers = Vec::from_iter(heard.iter().map(|it| it[2].hull(it[0])));
-        let covered = agreed_by(time, &covers).unwrap_or(interval);
+        let covered = by(time, |[.., cover]| cover).unwrap_or(interval);
         if self.options.has_far_regions {
-            return Some(covered);
+            return covered;
         }
-        let spared =
-            heard.iter().map(|it| it[2].widened(COVER_SPARED * -1).hull(it[1]).hull(it[0]));
         let covered = covered.widened(COVER_SPARED);
-        let strongly = agreed_by(strong, &Vec::from_iter(spared)).unwrap_or(covered);
-        Some(Interval {
-            earliest: strongly.earliest.max(covered.earliest),
-            latest: strongly.latest.min(covered.latest),
+        let strongly = by(strong, |[_, across_offsets, cover]| {
+            cover.widened(COVER_SPARED * -1).hull(across_offsets)
+        });
+        strongly.map_or(covered, |it| Interval {
+            earliest: it.earliest.max(covered.earliest),
+            latest: it.latest.min(covered.latest),
         })
     }
 

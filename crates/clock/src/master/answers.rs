@@ -6,7 +6,7 @@ use super::{Master, SLEW_PPM, Stage, Status};
 use crate::estimate::is_narrow;
 use crate::message::{Answer, Question, Report, Time, Witness};
 use crate::ntp::{self, Reject};
-use crate::planted::Mistake;
+
 use crate::signed::{self, ANSWER, QUESTION};
 use crate::{DRIFT_PPM_MAX, Drift, Estimate, reminders};
 
@@ -82,10 +82,11 @@ impl Master {
     }
 
     fn time(&self, used_for: Span, now: Monotonic) -> Option<Time> {
-        let interval = self.interval(self.serving_clock(now)?, now);
+        let clock = self.serving_clock(now)?;
+        let interval = self.interval(clock, now);
         let others = self.source.across_offsets(now);
-        let others = others.filter(|_| !self.planted.is(Mistake::TrustsOffset));
-        let across_offsets = others.unwrap_or(interval).hull(interval);
+
+        let across_offsets = others.unwrap_or(interval).hull(interval).hull(clock);
         let (below, above) = self.peers_reach;
         let peers =
             Interval { earliest: interval.earliest - below, latest: interval.latest + above };

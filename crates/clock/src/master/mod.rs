@@ -2,7 +2,7 @@
 //!
 //! 1. Its clock only slews (`line`), toward its source plus an offset, or else toward its peers (`steering`).
 //! 2. A step of its source is booked in that offset, which is then given back slowly (`source`).
-//! 3. Its interval holds both its clock and its source's time plus the offset (`answers`).
+//! 3. Its answer holds both its clock and its source's time plus the offset (`answers`).
 //! 4. It answers only below a ceiling on its disk, which rises only while a quorum is near.
 //! 5. It sets its clock only after a silence, and only above its ceiling (`setting`).
 //!
@@ -226,6 +226,9 @@ impl Master {
         if self.planted.is(Mistake::NoQuiet) {
             self.quiet_from = now;
         }
+        if self.planted.is(Mistake::TrustsOffset) {
+            self.source.set_offset(self.source.offset, Default::default());
+        }
         let regions = self.regions(now);
         match self.live_line(now) {
             Some(line) => self.steer(line, &regions, elapsed.clamp(Span::ZERO, AHEAD), now),
@@ -336,7 +339,9 @@ impl Master {
     }
 
     fn interval(&self, clock: Interval, now: Monotonic) -> Interval {
-        self.source.time(now).map_or(clock, |it| it.shifted(self.source.offset).hull(clock))
+        let source = self.source.time(now).map_or(clock, |it| it.shifted(self.source.offset));
+        // A step that hides in a wide source must not make it too wide to serve.
+        Some(source.hull(clock)).filter(|&it| is_narrow(it)).unwrap_or(source)
     }
 
     fn has_served(&self) -> bool {

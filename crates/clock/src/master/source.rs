@@ -27,8 +27,10 @@ const LOST_AFTER: Span = Span::from_millis(1_500);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Source {
-    /// All that it has said since its last step, taken together.
+    /// Its newest sample, or an earlier one that lies within that.
     known: Option<Estimate>,
+    /// All that it has said since its last step, taken together. This shows steps that are each too small to see.
+    together: Option<Estimate>,
     last_width: Span,
     stepped: Option<Monotonic>,
     /// How far the master's time is ahead of the source's.
@@ -42,20 +44,29 @@ pub(super) struct Source {
 }
 
 impl Source {
-    /// Returns the step that this sample shows. `clock` stands in for what the source has said before, if it is new.
+    /// Returns the step that this sample shows.
     pub fn hear(&mut self, sample: Estimate, clock: Option<Interval>) -> Option<Span> {
         let (now, said) = (sample.at, sample.interval);
-        let before = self.known.map(|it| it.project(now));
-        let before = before.or(clock.map(|it| it.shifted(self.offset * -1))).unwrap_or(said);
-        let both = overlap(before, said);
-        let step = both.is_none().then(|| said.middle() - before.middle());
+        let clock = clock.map(|it| it.shifted(self.offset * -1));
+        let before = self.time(now).or(clock).unwrap_or(said);
+        let together = overlap(self.together.map_or(before, |it| it.project(now)), said);
+        let step = match overlap(before, said) {
+            None => Some(said.middle() - before.middle()),
+            Some(_) if together.is_none() => Some(said.middle() - clock.unwrap_or(before).middle()),
+            Some(_) => None,
+        };
         if let Some(step) = step {
             self.book(step * -1, before.error_bound() + said.error_bound());
             self.stepped = (step.abs() > SLIP_MAX).then_some(now).or(self.stepped);
         }
         // After a long silence, a step can hide in the drift.
         self.doubt = self.doubt.max(before.width()).min(UNSEEN_MAX);
-        self.known = Some(Estimate { interval: both.unwrap_or(said), ..sample });
+        let is_kept = step.is_none() && self.known.is_some() && said.hull(before) == said;
+        self.known = Some(Estimate { interval: if is_kept { before } else { said }, ..sample });
+        self.together = Some(Estimate {
+            interval: together.filter(|_| step.is_none()).unwrap_or(said),
+            ..sample
+        });
         self.last_width = said.width();
         self.keep_covered(said.shifted(self.others.0).hull(said.shifted(self.others.1)), now);
         step

@@ -30,9 +30,11 @@ fn seeds_keep_order_and_truth_and_recover() {
 #[test]
 fn seeds_catch_each_planted_mistake() {
     let ours = ["liar-filter", "slewing"].map(|name| (name, name.parse().unwrap()));
-    // The quorum for a restart has a story of its own.
-let drawn = Safeguard::OF_MASTERS.into_iter().filter(|it| it.0 != "restart-quorum");
-for (name, safeguard) in drawn.chain(ours) {
+    // These two have stories of their own.
+    let drawn = Safeguard::OF_MASTERS
+        .into_iter()
+        .filter(|it| !["restart-quorum", "other-offsets"].contains(&it.0));
+    for (name, safeguard) in drawn.chain(ours) {
         let options = Options { without: Some(safeguard), trace: 0 };
         let is_wrong = |&seed: &u64| {
             run_timekeeping(seed, options).violation.is_some_and(|it| it.check == Check::Clock)
@@ -111,7 +113,8 @@ fn a_step_costs_no_pause_and_is_absorbed() -> Ending {
         run.step_sources(0..5 * regions, millis(by));
         run.run_for(secs(10))?;
         assert!((run.offset() + millis(by)).abs() < millis(2), "{}", run.offset());
-        assert!(run.widest_cover() < if regions == 1 { millis(1) } else { millis(10) });
+        let most = millis(if regions == 1 { 1 } else { 10 });
+        assert!(run.widest_cover() < most, "{} in {regions} regions", run.widest_cover());
         run.run_for(secs(520))?;
         assert_eq!(run.offset(), Span::ZERO);
         assert!(run.read(0).unwrap().interval.contains(run.now() + millis(by)));
@@ -131,6 +134,21 @@ fn a_step_is_not_absorbed_until_the_last_region_has_seen_it() -> Ending {
     assert!(run.offset() < millis(992), "{}", run.offset());
     run.assert_never_refused();
     Ok(())
+}
+
+#[test]
+fn a_step_that_one_region_books_and_another_cannot_see_keeps_order() -> Ending {
+    let play = |mistake| {
+        let mut run = begin(2, true, mistake)?;
+        run.masters.hosts[5..].iter_mut().for_each(|it| it.source.reach = (millis(8), millis(8)));
+        run.run_for(secs(60))?;
+        run.step_sources(0..10, millis(-14));
+        run.run_for(secs(200))?;
+        assert!(run.offset() == Span::ZERO || mistake.is_some(), "{}", run.offset());
+        Ok(run)
+    };
+    assert!(play(Some(Mistake::TrustsOffset)).is_err_and(|it: Violation| it.check == Check::Clock));
+    play(None).map(|run| run.assert_never_refused())
 }
 
 #[test]
