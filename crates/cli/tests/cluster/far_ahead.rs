@@ -34,8 +34,8 @@ fn the_floor_that_status_names_lets_payments_resume_above_all_that_was_said() {
     for master in ALL {
         power_off(&mut cluster, master);
         let file = cluster.fleet.cluster();
-        [file.ceiling_path(master), file.epoch_path(master)]
-            .map(|it| std::fs::remove_file(it).unwrap());
+        std::fs::remove_file(file.ceiling_path(master)).unwrap();
+        std::fs::remove_file(file.epoch_path(master)).unwrap();
     }
     edit(&mut cluster, |file| file.settings.time_floor_s = 0);
     ALL.iter().for_each(|it| cluster.fleet.start(it).unwrap());
