@@ -97,6 +97,9 @@ pub struct Settings {
     /// The masters tell no time below this, in seconds since 1970. It is for a ledger that is ahead of their sources.
     #[serde(skip_serializing_if = "is_default")]
     pub time_floor_s: u32,
+    /// Only until `meridian migrate`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub time_offset_s: u32,
     /// How long a node may be silent before other nodes stand in for its replicas. 0 is never.
     pub heal_after_s: u32,
     /// Without it, no process starts on a virtual machine that lacks VMClock.
@@ -131,6 +134,7 @@ impl Default for Settings {
             liars: 2,
             clock_poll_ms: 100,
             time_floor_s: 0,
+            time_offset_s: 0,
             heal_after_s: 300,
             restores: None,
             trust_disks: false,
@@ -154,6 +158,8 @@ pub struct Reference {
     pub control: Address,
     /// Listen on this interface instead of the addresses' own.
     pub bind: Option<IpAddr>,
+    /// Only until `meridian migrate`.
+    pub state_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -172,6 +178,11 @@ pub struct Master {
     pub source: Option<crate::Source>,
     /// A file in chrony's `keyfile` format, whose first key signs what it asks an NTP source.
     pub source_key: Option<PathBuf>,
+    /// These two are only in a file that `meridian migrate` has yet to accept.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub external: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub keyless: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

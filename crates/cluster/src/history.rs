@@ -98,7 +98,7 @@ impl ClusterFile {
         })
     }
 
-    fn rewrite(&self, change: impl FnOnce(&Self) -> Result<Self>) -> Result<Self> {
+    pub(crate) fn rewrite(&self, change: impl FnOnce(&Self) -> Result<Self>) -> Result<Self> {
         // Several nodes may share a file. It is replaced and not written to, so it cannot be the lock.
         let lock_path = self.path.with_extension("lock");
         let lock = File::create(&lock_path).and_then(|it| it.lock().map(|()| it));

@@ -187,6 +187,7 @@ impl Reference {
             address: Address::new(host, first_port),
             control: Address::new(host, first_port + 1),
             bind: bind_for(host),
+            state_file: None,
         }
     }
 }
@@ -204,6 +205,8 @@ impl Master {
             bind: bind_for(host),
             source: None,
             source_key: None,
+            external: false,
+            keyless: false,
         }
     }
 }

@@ -10,6 +10,7 @@ mod file;
 mod fixed;
 mod history;
 mod layout;
+mod legacy_time;
 mod lookup;
 mod pieces;
 mod placement;

@@ -36,7 +36,10 @@ pub(crate) fn is_plain_name(name: &str) -> bool {
 pub(crate) fn check(cluster: &ClusterFile) -> Verdict {
     check_sizes(cluster)?;
     check_names_and_ports(cluster)?;
-    check_masters(cluster)?;
+    if !cluster.has_old_time_settings() {
+        check_time_settings(cluster)?;
+        check_masters(cluster)?;
+    }
     check_nodes(cluster)?;
     cluster.check_credentials()?;
     cluster.check_write_offs()?;
@@ -69,6 +72,11 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
         matches!(replicas, 1 | 3 | 5 | 7),
         "`replicas` is {replicas}, but must be 1, 3, 5 or 7"
     );
+    Ok(())
+}
+
+fn check_time_settings(cluster: &ClusterFile) -> Verdict {
+    cluster.old_time_key().map_or(Ok(()), Err)?;
     let poll = cluster.settings.clock_poll_ms;
     let floor = cluster.settings.time_floor_s;
     require!(floor <= FLOOR_S_MAX, "`time_floor_s` is {floor}, which is after the year 2100");

@@ -33,6 +33,7 @@ pub fn start_node_clock(
     insecure: bool,
 ) -> Result<(Clock, Option<FaultPort>)> {
     let (_, node) = cluster.node(name)?;
+    cluster.check_time_is_migrated(name)?;
     let clock = Clock::start(clock_options(cluster, node.region, Some(name))?)?;
     let port = fault_port(cluster, name, Some(&node.control), node.bind, insecure, clock.clone())?;
     Ok((clock, port))
@@ -47,6 +48,7 @@ pub struct RunningMaster {
 
 pub fn start_master(cluster: &ClusterFile, name: &str, insecure: bool) -> Result<RunningMaster> {
     let master = cluster.master(name)?;
+    cluster.check_time_is_migrated(name)?;
     let listen = cluster.listen_address(&master.address, master.bind, insecure)?;
     generation::watch(cluster, name)?;
     let (keys, options) = (Keys::of(cluster, Some(name))?, master_options(cluster, master)?);
@@ -118,6 +120,7 @@ fn watch(server: &MasterServer, mut followed: ClusterFile, name: &str, bell: &Be
         }
         let mut follow = || {
             let next = ClusterFile::parse(&text, &followed.path)?;
+            next.check_time_is_migrated(name)?;
             followed.check_change_of_masters(&next)?;
             if server.change(master_options(&next, next.master(name)?)?)? {
                 tracing::info!("following the changed cluster file");

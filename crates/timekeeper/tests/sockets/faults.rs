@@ -135,6 +135,8 @@ fn junk_on_the_wire_is_counted_and_changes_nothing() {
         let (mut request, mut answer) = ([0; 512], [0; 512]);
         let (length, client) = front.recv_from(&mut request).unwrap();
         back.send(&request[..length]).unwrap();
+        request[2] ^= 1;
+        back.send(&request[..length]).unwrap();
         let length = back.recv(&mut answer).unwrap();
         let answer = answer[..length].to_vec();
         let mut forged = answer.clone();
