@@ -75,9 +75,9 @@ pub fn master(args: MasterArgs) -> anyhow::Result<()> {
         return Ok(());
     }
     run_until_terminated(|| {
-        let master = cluster::start_master(&file, &args.name, args.insecure)?;
+        let (master, fault_port) = cluster::start_master(&file, &args.name, args.insecure)?;
         tracing::info!(address = %master.server.address(), "{} is listening", args.name);
-        Ok(master)
+        Ok((master, fault_port))
     })
 }
 
@@ -96,7 +96,7 @@ Faults of a node:
   delay 20ms           what it sends to other nodes leaves this much later
   slow-disk 100ms      each sync of its disk takes this much longer
   hang-disk            whatever needs its disk waits, except reads from the page cache
-Faults of a master:
+Faults of a master, or of a node that runs one:
   lose-reference 30ms  it runs on its own clock, says so, and adds this to its error bound
   step 1s              its source is off by this much; on all masters it is like a leap second
   lie 5ms              it is off by this much, with its usual bound

@@ -49,6 +49,8 @@ enum Command {
     Drain(resize::DrainArgs),
     /// Give all that a node holds to a new one.
     Replace(resize::ReplaceArgs),
+    /// Move the time masters that run inside nodes off the retired ones, as `drain` and `replace` do at their end.
+    MoveMasters(operate::move_masters::Args),
     /// Measure the load, and pin the leaders of hot groups to nodes with room for them.
     Rebalance(rebalance::Args),
     /// Bring back groups that wait for a node that is gone for good. It can lose data.
@@ -112,6 +114,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::AddNode(args) => resize::add(args),
         Command::Drain(args) => resize::drain(args),
         Command::Replace(args) => resize::replace(args),
+        Command::MoveMasters(args) => operate::move_masters::run(args),
         Command::Rebalance(args) => rebalance::run(args),
         Command::Release(args) => release::run(args),
         Command::Resume(args) => resume::run(args),

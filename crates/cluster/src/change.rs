@@ -22,6 +22,11 @@ pub struct Change {
     /// Revoked nodes whose copies a write-off needs: see [`Node::survivor`].
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub survivors: Vec<String>,
+    /// The nodes that begin to run a time master, and those that cease to.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub start_masters: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub stop_masters: Vec<String>,
     pub pin: Vec<Lead>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub tokens: Vec<Grant>,
@@ -83,7 +88,17 @@ impl Change {
         let tokens = self.tokens.iter().map(|it| format!("adds the {} token {}", it.role, it.name));
         let revoked = self.revoke.iter().flat_map(|it| it.token.iter().chain(&it.node));
         let credentials = tokens.chain(revoked.map(|name| format!("revokes {name}")));
-        let all = added.chain(retired).chain(marked).chain(pinned).chain(credentials);
+        let started =
+            self.start_masters.iter().map(|name| format!("starts a time master in {name}"));
+        let stopped =
+            self.stop_masters.iter().map(|name| format!("stops the time master in {name}"));
+        let all = added
+            .chain(retired)
+            .chain(started)
+            .chain(stopped)
+            .chain(marked)
+            .chain(pinned)
+            .chain(credentials);
         let fences = self
             .write_offs
             .iter()
@@ -105,6 +120,8 @@ impl Change {
         self.add.extend(more.add);
         self.retire.extend(more.retire);
         self.survivors.extend(more.survivors);
+        self.start_masters.extend(more.start_masters);
+        self.stop_masters.extend(more.stop_masters);
         self.pin.extend(more.pin);
         self.tokens.extend(more.tokens);
         self.revoke.extend(more.revoke);
@@ -136,6 +153,7 @@ impl ClusterFile {
             let (id, _) = next.node(name)?;
             next.nodes[usize::from(id)].survivor.get_or_insert(epoch);
         }
+        next.change_masters(change)?;
         next.add_credentials(change);
         next.write_offs.extend(change.write_offs.iter().map(|it| Fence { epoch, ..it.clone() }));
         next.formats.extend(change.formats.iter().map(|it| Upgrade { epoch, ..it.clone() }));

@@ -11,7 +11,9 @@ use meridian_time::{Span, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::write_off::Fence;
-use crate::{Address, EpochSignature, Error, Result, Secrets, pieces, placement, validate};
+use crate::{
+    Address, EpochSignature, Error, Result, Secrets, node_masters, pieces, placement, validate,
+};
 
 const HEADER: &str = "\
 # A Meridian cluster. Paths are relative to this file, so it can be copied to every host.
@@ -45,7 +47,12 @@ pub struct ClusterFile {
     /// Simulated sources of time, for the masters that name no real one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub references: Vec<Reference>,
-    #[serde(default)]
+    /// Those that the file lists, and then those that run inside nodes.
+    #[serde(
+        default,
+        serialize_with = "node_masters::serialize_listed",
+        skip_serializing_if = "node_masters::lists_none"
+    )]
     pub masters: Vec<Master>,
     /// Indexed by [`NodeId`]: a node is retired, never removed.
     #[serde(default)]
@@ -178,6 +185,9 @@ pub struct Master {
     pub source: Option<crate::Source>,
     /// A file in chrony's `keyfile` format, whose first key signs what it asks an NTP source.
     pub source_key: Option<PathBuf>,
+    /// The node of that name runs it.
+    #[serde(skip)]
+    pub is_in_node: bool,
     /// These two are only in a file that `meridian migrate` has yet to accept.
     #[serde(default, skip_serializing_if = "is_default")]
     pub external: bool,
@@ -214,6 +224,12 @@ pub struct Node {
     pub retired: Option<u32>,
     /// The epoch in which a write-off needed its copy. That undoes an earlier revocation of its certificate.
     pub survivor: Option<u32>,
+    /// The epoch from which it runs a time master, and the one from which it no longer does.
+    pub master_from: Option<u32>,
+    pub master_until: Option<u32>,
+    /// These two are as for a [`Master`], should it run one.
+    pub source: Option<crate::Source>,
+    pub source_key: Option<PathBuf>,
     /// Drawn at random when it is added, so that no other node is ever taken for it. A founder has none.
     pub tag: Option<String>,
 }
@@ -261,6 +277,7 @@ impl ClusterFile {
         let mut cluster = pieces::parse(text, extend)
             .map_err(|problem| Error::Faulty { path: path.to_owned(), problem })?;
         cluster.path = path.to_owned();
+        cluster.derive_masters();
         cluster.signatures = text.lines().filter_map(EpochSignature::parse).collect();
         cluster.validate()?;
         Ok(cluster)

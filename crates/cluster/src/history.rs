@@ -36,6 +36,9 @@ impl ClusterFile {
             if let Some(epoch) = node.survivor {
                 let _ = writeln!(text, "survivor {epoch}");
             }
+            if let Some(epoch) = node.master_from {
+                let _ = writeln!(text, "master {epoch} {}", node.master_until.unwrap_or(u32::MAX));
+            }
         }
         for Pin { epoch, group, node, extra_load } in &self.pins {
             let _ = writeln!(text, "{epoch} {group} {extra_load} {node}");
@@ -56,7 +59,10 @@ impl ClusterFile {
         for node in &mut then.nodes {
             node.retired.take_if(|it| *it > epoch);
             node.survivor.take_if(|it| *it > epoch);
+            node.master_from.take_if(|it| *it > epoch);
+            node.master_until.take_if(|it| *it > epoch);
         }
+        then.derive_masters();
         then.pins.retain(|it| it.epoch <= epoch);
         then.tokens.retain(|it| it.epoch <= epoch);
         then.revocations.retain(|it| it.epoch <= epoch);
@@ -79,8 +85,10 @@ impl ClusterFile {
         next.signatures = other.signatures.clone();
         for (ours, theirs) in next.nodes.iter_mut().zip(&other.nodes) {
             (ours.retired, ours.survivor) = (theirs.retired, theirs.survivor);
+            (ours.master_from, ours.master_until) = (theirs.master_from, theirs.master_until);
         }
         next.nodes.extend_from_slice(&other.nodes[self.nodes.len()..]);
+        next.derive_masters();
         next.validate().map(|()| next)
     }
 

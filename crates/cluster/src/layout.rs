@@ -37,7 +37,7 @@ pub struct LocalLayout {
     pub shape: Shape,
     /// In all, dealt to the regions in turn.
     pub nodes: u16,
-    /// In each region.
+    /// In each region. With none, the nodes run them.
     pub masters: u16,
     pub lanes: u16,
 }
@@ -85,7 +85,7 @@ impl ClusterFile {
     ) -> Self {
         let Shape { regions, shards, groups, replicas, settings, secure } = shape;
         let lanes = nodes.first().map_or(1, |it| it.lanes);
-        Self {
+        let mut cluster = Self {
             path: folder.join(FILE_NAME),
             id: secrets::random_hex::<8>(),
             epoch: 0,
@@ -105,7 +105,9 @@ impl ClusterFile {
             revocations: Vec::new(),
             write_offs: Vec::new(),
             signatures: Vec::new(),
-        }
+        };
+        cluster.choose_masters();
+        cluster
     }
 
     /// Writes a new cluster's keys, then its file.
@@ -205,6 +207,7 @@ impl Master {
             bind: bind_for(host),
             source: None,
             source_key: None,
+            is_in_node: false,
             external: false,
             keyless: false,
         }
@@ -231,6 +234,10 @@ impl Node {
             joined: 0,
             retired: None,
             survivor: None,
+            master_from: None,
+            master_until: None,
+            source: None,
+            source_key: None,
             tag: None,
         }
     }
@@ -251,6 +258,7 @@ impl ClusterFile {
         let masters = self.masters.iter().map(|it| (&it.address, &it.machine));
         let references = self.references.iter().map(|it| (&it.address, &it.machine));
         let mut known = nodes.chain(masters).chain(references);
+        let neighbour = self.nodes.iter().rfind(|it| it.region == region).unwrap_or(last);
         let machine = known.find(|(address, _)| address.host == host).map(|(_, machine)| machine);
         Node {
             machine: if host == LOOPBACK { &name } else { machine.map_or(host, String::as_str) }
@@ -258,6 +266,8 @@ impl ClusterFile {
             data_dir: last.data_dir.with_file_name(&name),
             lanes: last.lanes,
             weight: last.weight,
+            source: neighbour.source.clone(),
+            source_key: neighbour.source_key.clone(),
             ..node
         }
     }

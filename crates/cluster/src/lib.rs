@@ -12,6 +12,7 @@ mod history;
 mod layout;
 mod legacy_time;
 mod lookup;
+mod node_masters;
 mod pieces;
 mod placement;
 mod proof;

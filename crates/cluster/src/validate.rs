@@ -51,7 +51,11 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
     let &ClusterFile { epoch, regions, shards, groups, replicas, .. } = cluster;
     require!(is_plain_name(&cluster.id), "`id` must be letters, digits, `-`, `_` or `.`");
     // Every change adds one of these, so a file that is at its limit can still be changed.
-    let ends = cluster.nodes.iter().flat_map(|node| node.retired.into_iter().chain(node.survivor));
+    let ends = cluster
+        .nodes
+        .iter()
+        .flat_map(|it| [it.retired, it.survivor, it.master_from, it.master_until])
+        .flatten();
     let records = cluster.tokens.len()
         + cluster.revocations.len()
         + cluster.write_offs.len()
@@ -91,7 +95,7 @@ fn check_names_and_ports(cluster: &ClusterFile) -> Verdict {
     let references = cluster.references.iter();
     let references =
         references.map(|it| (it.name.as_str(), it.region, vec![&it.address, &it.control]));
-    let masters = cluster.masters.iter().map(|it| {
+    let masters = cluster.listed_masters().map(|it| {
         (it.name.as_str(), it.region, [&it.address].into_iter().chain(&it.control).collect())
     });
     // A retired node's successor may have taken over its host.
@@ -119,7 +123,9 @@ fn check_names_and_ports(cluster: &ClusterFile) -> Verdict {
 }
 
 fn check_masters(cluster: &ClusterFile) -> Verdict {
-    for master in &cluster.masters {
+    cluster.check_masters_in_nodes()?;
+    let masters = Vec::from_iter(cluster.possible_masters());
+    for master in &masters {
         let name = &master.name;
         require!(
             cluster.references.is_empty() || master.source.is_none(),
@@ -127,9 +133,9 @@ fn check_masters(cluster: &ClusterFile) -> Verdict {
              every master a source, and remove the references"
         );
         require!(
-            master.source.is_some() == cluster.masters[0].source.is_some(),
+            master.source.is_some() == masters[0].source.is_some(),
             "only one of the masters `{}` and `{name}` has a `source`: give one to all, or to none",
-            cluster.masters[0].name
+            masters[0].name
         );
         require!(
             !matches!(
@@ -248,10 +254,11 @@ fn check_pins(cluster: &ClusterFile) -> Verdict {
     Ok(())
 }
 
-/// Quorums of two lists share a master only if the lists differ by one.
+/// Quorums of two lists share a master only if the lists differ by one. Those in nodes change by epochs, of which a
+/// node may miss several.
 pub(crate) fn check_change_of_masters(old: &ClusterFile, new: &ClusterFile) -> Verdict {
     require!(old.id == new.id, "it belongs to cluster {}, not {}", new.id, old.id);
-    for region in 0..old.regions as u16 {
+    for region in (0..old.regions as u16).filter(|&it| !old.has_masters_in_nodes(it)) {
         let [before, after] =
             [old, new].map(|it| BTreeSet::from_iter(it.masters_to_ask(region).map(|it| &*it.name)));
         let changed = Vec::from_iter(before.symmetric_difference(&after).copied());
@@ -276,7 +283,11 @@ pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
         let nodes = cluster.nodes.iter().enumerate().filter(|(_, it)| it.joined <= old.epoch);
         let nodes = nodes.map(|(id, it)| {
             let by_then = |epoch: Option<u32>| epoch.filter(|&it| it <= old.epoch);
-            (id, it.identity(), by_then(it.retired), by_then(it.survivor))
+            (
+                id,
+                it.identity(),
+                [it.retired, it.survivor, it.master_from, it.master_until].map(by_then),
+            )
         });
         let pins = cluster.pins.iter().filter(|pin| pin.epoch <= old.epoch).cloned();
         (nodes.collect::<Vec<_>>(), pins.collect::<Vec<_>>())

@@ -141,7 +141,10 @@ fn secrets_are_private_and_never_printed() {
     assert!(!std::fs::read_to_string(&cluster.path).unwrap().contains(payer.expose()));
     assert!(!format!("{tokens:?} {payer:?}").contains(payer.expose()));
     assert_eq!(
-        format!("{:?}", secrets.time_keys(None).unwrap().towards("master0").unwrap()[0].bytes),
+        format!(
+            "{:?}",
+            secrets.time_keys(&cluster, None).unwrap().towards("master0").unwrap()[0].bytes
+        ),
         "<secret>"
     );
 

@@ -160,7 +160,7 @@ impl Fleet {
     /// The processes that should run. A retired node does until it has been dismissed.
     pub fn names(&self) -> Vec<String> {
         let references = self.cluster.references.iter().map(|it| &*it.name);
-        let masters = self.cluster.masters.iter().map(|it| &*it.name);
+        let masters = self.cluster.listed_masters().map(|it| &*it.name);
         let nodes = self.cluster.nodes.iter();
         let nodes = nodes.filter(|it| it.retired.is_none() || !self.dismissal(&it.name).exists());
         references.chain(masters).chain(nodes.map(|it| &*it.name)).map(str::to_owned).collect()
@@ -200,7 +200,7 @@ impl Fleet {
     pub fn start(&mut self, name: &str) -> Result<()> {
         let mut command = match name {
             _ if self.cluster.reference(name).is_ok() => self.command("reference"),
-            _ if self.cluster.master(name).is_ok() => self.command("master"),
+            _ if self.cluster.master(name).is_ok_and(|it| !it.is_in_node) => self.command("master"),
             _ => self.cluster.node(name).map(|_| self.command("node"))?,
         };
         command.args(["--name", name]);
@@ -274,9 +274,10 @@ impl Fleet {
     }
 
     fn remove_marks(&self, is_meant: impl Fn(&str) -> bool) {
-        for (id, _) in (0..).zip(&self.cluster.nodes).filter(|(_, node)| is_meant(&node.name)) {
+        for (id, node) in (0..).zip(&self.cluster.nodes).filter(|(_, node)| is_meant(&node.name)) {
             let _ = std::fs::remove_file(self.cluster.mark_path(id));
             let _ = std::fs::remove_file(self.cluster.tokens_path(id));
+            let _ = std::fs::remove_file(self.cluster.counts_path(&node.name));
         }
         for master in self.cluster.masters.iter().filter(|it| is_meant(&it.name)) {
             let _ = std::fs::remove_file(self.cluster.counts_path(&master.name));

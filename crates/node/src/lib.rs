@@ -41,7 +41,7 @@ use arc_swap::ArcSwap;
 use meridian_cluster::ClusterFile;
 use meridian_model::NodeId;
 use meridian_store::Store;
-use meridian_timekeeper::Clock;
+use meridian_timekeeper::{Clock, NodeTime};
 
 /// The daemon's decisions that need no thread, clock or socket. The simulator runs them too.
 #[doc(hidden)]
@@ -93,6 +93,8 @@ struct Node {
     lanes: Arc<lane::Lanes>,
     transport: Arc<peers::Transport>,
     clock: Clock,
+    /// It keeps that clock, and any master of this node, in step with the cluster file.
+    time: NodeTime,
     store: Store,
     mark: Arc<mark::MarkFile>,
     /// See [`moved`].

@@ -14,7 +14,6 @@ use std::time::{Duration, Instant};
 use meridian_cluster::{Change, ClusterFile, Vote};
 use meridian_engine::Input;
 use meridian_model::NodeId;
-use meridian_timekeeper::cluster::clock_options;
 use tokio::task::spawn_blocking;
 
 use crate::Node;
@@ -193,7 +192,10 @@ impl Node {
         }
         current.check_successor(&next)?;
         next.check_release()?;
-        self.follow_masters(&current, &next)?;
+        self.time.follow(&current, &next).map_err(|error| meridian_cluster::Error::Faulty {
+            path: next.path.clone(),
+            problem: format!("its masters cannot be followed: {error:#}"),
+        })?;
         self.access.follow(&next);
         self.pass_on_revocations(next.epoch);
         self.expire_tokens();
@@ -215,30 +217,6 @@ impl Node {
         {
             tracing::warn!(%error, "the data folder does not remember the new nodes");
         }
-        Ok(())
-    }
-
-    fn follow_masters(
-        &self,
-        current: &ClusterFile,
-        next: &ClusterFile,
-    ) -> meridian_cluster::Result<()> {
-        current.check_change_of_masters(next)?;
-        let meridian_cluster::Node { name, region, .. } = &next.nodes[usize::from(self.id)];
-        let region = *region;
-        let asking = |it: &ClusterFile| (it.settings.liars, it.settings.clock_poll_ms);
-        if asking(current) == asking(next)
-            && current.masters_to_ask(region).eq(next.masters_to_ask(region))
-        {
-            return Ok(());
-        }
-        let change =
-            || anyhow::Ok(self.clock.change_sources(clock_options(next, region, Some(name))?)?);
-        change().map_err(|error| meridian_cluster::Error::Faulty {
-            path: next.path.clone(),
-            problem: format!("its masters cannot be followed: {error:#}"),
-        })?;
-        tracing::info!("asking the changed time masters");
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use meridian_cluster::{Address, ClusterFile};
 use meridian_engine::{Config, Engine, Limits, Stored};
 use meridian_model::{Endpoint, GroupId, Topology, limits};
 use meridian_store::{Book, Disk, Store};
-use meridian_timekeeper::generation;
+use meridian_timekeeper::{NodeTime, generation};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::crew::Crew;
@@ -84,8 +84,8 @@ pub fn run(
     };
     let (store, stored) = folder::open(&cluster, id, store_options)?;
     record_any_restore(store.clone());
-    let (clock, _fault_port) =
-        meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
+    let time = NodeTime::start(&cluster, name, &folder, options.insecure)?;
+    let clock = time.clock().clone();
     let past = PastFile::new(&folder, &cluster.id);
     let generation = generation::at_start();
     (store.restore_record().note_start(generation))
@@ -136,6 +136,7 @@ pub fn run(
         lanes,
         transport,
         clock,
+        time,
         store,
         mark: mark.clone(),
         has_moved,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,64 +15,81 @@ use meridian_time::Span;
 
 use crate::fault_token::FaultToken;
 use crate::keys::{Keys, joined};
-use crate::os::worker::{Bell, Worker};
+use crate::os::worker::Worker;
 use crate::{
-    Clock, ClockOptions, FaultPort, FaultTarget, MasterFiles, MasterOptions, MasterServer,
-    Reference, TimeSource, Upstream, generation, inquiry, send_fault,
+    ClockOptions, FaultPort, FaultTarget, MasterFiles, MasterOptions, MasterServer, Reference,
+    TimeSource, Upstream, generation, inquiry, send_fault,
 };
 
 /// How often a master looks at its cluster file, and for a release.
 const WATCH_PERIOD: Span = Span::from_millis(250);
 const RELEASE_WAIT: Duration = Duration::from_secs(10);
 
-/// Starts the clock of the node called `name`, and its fault port if the file allows faults.
-/// `insecure` is the operator's leave to listen beyond loopback without keys.
-pub fn start_node_clock(
-    cluster: &ClusterFile,
-    name: &str,
-    insecure: bool,
-) -> Result<(Clock, Option<FaultPort>)> {
-    let (_, node) = cluster.node(name)?;
-    cluster.check_time_is_migrated(name)?;
-    let clock = Clock::start(clock_options(cluster, node.region, Some(name))?)?;
-    let port = fault_port(cluster, name, Some(&node.control), node.bind, insecure, clock.clone())?;
-    Ok((clock, port))
-}
-
-/// A master that follows its cluster file. It stops when dropped.
+/// A master that heeds an operator's release. It stops when dropped.
 pub struct RunningMaster {
     pub server: MasterServer,
     _watcher: Worker,
-    _fault_port: Option<FaultPort>,
 }
 
-pub fn start_master(cluster: &ClusterFile, name: &str, insecure: bool) -> Result<RunningMaster> {
+/// Starts a master that is a process of its own, and its fault port if the file allows faults. `insecure` is the
+/// operator's leave to listen beyond loopback without keys.
+pub fn start_master(
+    cluster: &ClusterFile,
+    name: &str,
+    insecure: bool,
+) -> Result<(RunningMaster, Option<FaultPort>)> {
     let master = cluster.master(name)?;
+    ensure!(!master.is_in_node, "{name} runs its master itself: start it with `meridian node`");
     cluster.check_time_is_migrated(name)?;
-    let listen = cluster.listen_address(&master.address, master.bind, insecure)?;
     generation::watch(cluster, name)?;
-    let (keys, options) = (Keys::of(cluster, Some(name))?, master_options(cluster, master)?);
     let files = MasterFiles {
         ceiling: cluster.ceiling_path(name),
         counts: cluster.counts_path(name),
         epoch: cluster.epoch_path(name),
     };
-    let server = MasterServer::start(listen, keys.for_serving(name)?, &files, options)
-        .with_context(|| format!("cannot start {name} on {listen}"))?;
-    // A release is for the process that the operator saw waiting.
-    let _ = std::fs::remove_file(release_note(cluster, name));
-    // The original of a restored or cloned machine may have used the leave to begin time.
-    let leaves =
-        Vec::from_iter(cluster.references.iter().map(|it| creation_note(cluster, &it.name)));
-    generation::before_exit(move || leaves.iter().for_each(|it| _ = std::fs::remove_file(it)));
-    let control = master.control.as_ref();
-    let _fault_port = fault_port(cluster, name, control, master.bind, insecure, server.clone())?;
-    let (theirs, cluster, name) = (server.clone(), cluster.clone(), name.to_owned());
-    let _watcher = Worker::spawn("master-file", move |bell| watch(&theirs, cluster, &name, bell))?;
-    Ok(RunningMaster { server, _watcher, _fault_port })
+    let running = RunningMaster::start(cluster, master, &files, insecure)?;
+    let (control, server) = (master.control.as_ref(), running.server.clone());
+    Ok((running, fault_port(cluster, name, control, master.bind, insecure, server)?))
 }
 
-fn master_options(cluster: &ClusterFile, master: &Master) -> Result<MasterOptions> {
+impl RunningMaster {
+    pub(crate) fn start(
+        cluster: &ClusterFile,
+        master: &Master,
+        files: &MasterFiles,
+        insecure: bool,
+    ) -> Result<Self> {
+        let name = &master.name;
+        let listen = cluster.listen_address(&master.address, master.bind, insecure)?;
+        let keys = Keys::of(cluster, Some(name))?.for_serving()?;
+        let server = MasterServer::start(listen, keys, files, master_options(cluster, master)?)
+            .with_context(|| format!("cannot start the master {name} on {listen}"))?;
+        // A release is for the process that the operator saw waiting.
+        let release = release_note(cluster, name);
+        let _ = std::fs::remove_file(&release);
+        // The original of a restored or cloned machine may have used the leave to begin time.
+        let leaves =
+            Vec::from_iter(cluster.references.iter().map(|it| creation_note(cluster, &it.name)));
+        let unused = leaves.clone();
+        generation::before_exit(move || unused.iter().for_each(|it| _ = std::fs::remove_file(it)));
+
+        // A node follows the file for its master.
+        let followed = (!master.is_in_node).then(|| cluster.clone());
+        let mut watch =
+            followed.map(|followed| FileWatch { name: name.clone(), followed, seen: None });
+        let theirs = server.clone();
+        let _watcher = Worker::spawn("master-file", move |bell| {
+            while !bell.stopping() {
+                heed_releases(&theirs, &release, &leaves);
+                watch.iter_mut().for_each(|it| it.look(&theirs));
+                bell.wait(None, WATCH_PERIOD);
+            }
+        })?;
+        Ok(Self { server, _watcher })
+    }
+}
+
+pub(crate) fn master_options(cluster: &ClusterFile, master: &Master) -> Result<MasterOptions> {
     let keys = Keys::of(cluster, Some(&master.name))?;
     let upstream = match master.source.clone() {
         Some(Source::Ptp(device)) => Upstream::Ptp(device),
@@ -98,40 +115,45 @@ fn master_options(cluster: &ClusterFile, master: &Master) -> Result<MasterOption
     })
 }
 
-/// A file that is faulty is reported and ignored: an operator's slip must not stop a running master.
-fn watch(server: &MasterServer, mut followed: ClusterFile, name: &str, bell: &Bell) {
-    let (mut seen, note) = (None, release_note(&followed, name));
-    while !bell.stopping() {
-        bell.wait(None, WATCH_PERIOD);
-        if std::fs::remove_file(&note).is_ok() {
-            tracing::warn!("released: it no longer waits for the masters that are missing");
-            server.release();
-        }
-        for leave in followed.references.iter().map(|it| creation_note(&followed, &it.name)) {
-            match server.status().stage {
-                Stage::Serving => _ = std::fs::remove_file(leave),
-                _ if leave.exists() => server.release(),
-                _ => {}
-            }
-        }
-        let Ok(text) = std::fs::read_to_string(&followed.path) else { continue };
-        if seen.as_ref() == Some(&text) {
-            continue;
-        }
-        let mut follow = || {
-            let next = ClusterFile::parse(&text, &followed.path)?;
-            next.check_time_is_migrated(name)?;
-            followed.check_change_of_masters(&next)?;
-            if server.change(master_options(&next, next.master(name)?)?)? {
-                tracing::info!("following the changed cluster file");
-            }
-            followed = next;
-            anyhow::Ok(())
-        };
-        if let Err(error) = follow() {
+struct FileWatch {
+    name: String,
+    followed: ClusterFile,
+    seen: Option<String>,
+}
+
+impl FileWatch {
+    /// A file that is faulty is reported and ignored: an operator's slip must not stop a running master.
+    fn look(&mut self, server: &MasterServer) {
+        let text = std::fs::read_to_string(&self.followed.path).ok();
+        let Some(text) = text.filter(|it| self.seen.as_ref() != Some(it)) else { return };
+        if let Err(error) = self.follow(&text, server) {
             tracing::error!("keeping the previous cluster file: {error:#}");
         }
-        seen = Some(text);
+        self.seen = Some(text);
+    }
+
+    fn follow(&mut self, text: &str, server: &MasterServer) -> Result<()> {
+        let next = ClusterFile::parse(text, &self.followed.path)?;
+        next.check_time_is_migrated(&self.name)?;
+        self.followed.check_change_of_masters(&next)?;
+        if server.change(master_options(&next, next.master(&self.name)?)?)? {
+            tracing::info!("following the changed cluster file");
+        }
+        self.followed = next;
+        Ok(())
+    }
+}
+
+fn heed_releases(server: &MasterServer, release: &Path, leaves: &[PathBuf]) {
+    if std::fs::remove_file(release).is_ok() {
+        tracing::warn!("released: it no longer waits for the masters that are missing");
+        server.release();
+    }
+    for leave in leaves.iter().filter(|it| it.exists()) {
+        match server.status().stage {
+            Stage::Serving => _ = std::fs::remove_file(leave),
+            _ => server.release(),
+        }
     }
 }
 
@@ -173,7 +195,7 @@ pub fn start_reference(
     let it = cluster.reference(name)?;
     let listen = cluster.listen_address(&it.address, it.bind, insecure)?;
     generation::watch(cluster, name)?;
-    let reference = Reference::start(listen, Keys::of(cluster, Some(name))?.for_serving(name)?)
+    let reference = Reference::start(listen, Keys::of(cluster, Some(name))?.for_serving()?)
         .with_context(|| format!("cannot start {name} on {listen}"))?;
     let port = fault_port(cluster, name, Some(&it.control), it.bind, insecure, reference.clone())?;
     Ok((reference, port))
@@ -254,7 +276,7 @@ fn source(keys: &Keys, name: &str, address: &Address) -> Result<TimeSource> {
     Ok(TimeSource { name: name.into(), address: address.clone(), key: keys.towards(name)? })
 }
 
-fn fault_port(
+pub(crate) fn fault_port(
     cluster: &ClusterFile,
     name: &str,
     control: Option<&Address>,

@@ -72,7 +72,7 @@ impl Guard for FaultToken {
         if has_a_node || file.secrets.is_none() {
             return false;
         }
-        let Ok(secrets) = self.keys.for_serving(&self.name) else { return false };
+        let Ok(secrets) = self.keys.for_serving() else { return false };
         let (nodes, keys): (Vec<_>, Vec<_>) = (file.active_nodes())
             .map(|(_, it)| (it.control.clone(), secrets.held_under(key_id(&it.name, &self.name))))
             .unzip();
@@ -92,7 +92,7 @@ impl Guard for FaultToken {
     }
 
     fn answer(&self, datagram: &[u8]) -> Option<Vec<u8>> {
-        let servers = self.cluster.time_servers();
+        let servers = self.cluster.listed_time_servers();
         let keys =
             Vec::from_iter(servers.flat_map(|it| self.keys.held_for(it).unwrap_or_default()));
         let (Message::Question { nonce, token }, seal) = open(&keys, datagram)? else {

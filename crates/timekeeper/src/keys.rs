@@ -10,16 +10,16 @@ pub struct Keys(Option<TimeKeys>);
 impl Keys {
     /// With no name, they are those of a command that runs on this host.
     pub fn of(cluster: &ClusterFile, name: Option<&str>) -> Result<Self> {
-        cluster.secrets().map(|secrets| secrets.time_keys(name)).transpose().map(Self)
+        cluster.secrets().map(|secrets| secrets.time_keys(cluster, name)).transpose().map(Self)
     }
 
     pub fn towards(&self, server: &str) -> Result<Option<Key>> {
         Ok(joined(&self.held_for(server)?))
     }
 
-    /// `name` must be the one that they were read for.
-    pub fn for_serving(&self, name: &str) -> Result<ServerKeys> {
-        self.held_for(name).map(ServerKeys)
+    pub fn for_serving(&self) -> Result<ServerKeys> {
+        let Some(keys) = &self.0 else { return Ok(ServerKeys::default()) };
+        Ok(ServerKeys { secrets: keys.secret()?, of_elders: keys.of_elders() })
     }
 
     pub(crate) fn held_for(&self, server: &str) -> Result<Vec<NtpKey>> {
@@ -32,9 +32,13 @@ pub(crate) fn joined(keys: &[NtpKey]) -> Option<Key> {
     keys.iter().map(|it| Key::new(it.id, *it.bytes.expose())).reduce(Key::also_accepting)
 }
 
-/// The secrets of a master or a reference. With none, it answers only datagrams that are not signed.
+/// Those of a master or a reference. With no secret, it answers only datagrams that are not signed.
 #[derive(Clone, Debug, Default)]
-pub struct ServerKeys(pub Vec<NtpKey>);
+pub struct ServerKeys {
+    pub secrets: Vec<NtpKey>,
+    /// See [`TimeKeys::of_elders`].
+    pub of_elders: Vec<NtpKey>,
+}
 
 impl ServerKeys {
     /// The key that an asker with this id holds.
@@ -43,7 +47,12 @@ impl ServerKeys {
     }
 
     pub(crate) fn held_under(&self, id: u32) -> Vec<NtpKey> {
-        self.0.iter().map(|secret| secret.for_asker(id)).collect()
+        let given = Vec::from_iter(self.of_elders.iter().filter(|it| it.id == id).cloned());
+        if given.is_empty() {
+            self.secrets.iter().map(|it| it.for_asker(id)).collect()
+        } else {
+            given
+        }
     }
 
     /// The key under which `datagram` must be signed, and is to be answered.

@@ -113,7 +113,7 @@ pub(crate) async fn measure_usage(
         let cores = track.cpu_seconds.sum / seconds;
         usage.processes.insert(name, ProcessUsage { cores, ..track.usage });
     }
-    let masters = cluster.masters.iter().map(|master| &master.name);
+    let masters = cluster.listed_masters().map(|master| &master.name);
     let expected = cluster.active_nodes().map(|(_, node)| &node.name).chain(masters);
     usage.unmeasured =
         expected.filter(|&name| !usage.processes.contains_key(name)).cloned().collect();

@@ -84,6 +84,13 @@ pub fn run(Args { command, common }: Args) -> Result<()> {
             let canvass = Canvass::of(&common.load()?.0)?;
             let change = revocation_of(&nodes);
             canvass.newest.with(&change)?;
+            if let Some(node) = canvass.newest.retired_masters().find(|it| nodes.contains(&it.name))
+            {
+                anyhow::bail!(
+                    "{} still has a time master: run `meridian move-masters` first",
+                    node.name
+                );
+            }
             if let Some(why) = Surveyor::new(&canvass.newest)?.survey().shortfall(Goal::Whole) {
                 anyhow::bail!("a retired node may be needed until the cluster is whole. {why}");
             }

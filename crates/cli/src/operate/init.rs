@@ -23,9 +23,12 @@ const NODES_OFFSET: u16 = 100;
 const HOSTS_FORMAT: &str = "\
 The list of hosts has a line for each process, `KIND HOST [KEY=VALUE]...`. `#` starts a comment.
 
-  master    time0.example  follows=ntp.example      it follows an NTP server or a PTP clock
-  node      db0.example    region=0 lanes=4 weight=4
+  node      db0.example    region=0 lanes=4 weight=4 follows=ntp.example
+  master    time0.example  follows=ntp.example      for a region whose nodes run no masters
   reference time0.example                           a simulated source, for tests
+
+In a region with no `master` line the nodes run the time masters, which takes 2 x liars + 1
+machines. `follows` then goes on each node's line, and names an NTP server or a PTP clock.
 
 Keys: region (from 0), name, machine (default: the host), port (the process's first), and for a
 node lanes, weight (default: its lanes) and data. Names default to master0, master1, ... and
@@ -176,6 +179,8 @@ impl Processes {
         let lanes = keys.take("lanes", args.lanes)?;
         Ok(Node {
             lanes,
+            source: keys.source()?,
+            source_key: keys.take_any("key")?,
             weight: keys.take("weight", lanes.into())?,
             data_dir: keys.take("data", args.data_root.join(&name))?,
             ..Node::on(&name, keys.take("region", 0)?, host, port)
@@ -199,9 +204,12 @@ pub fn run(args: Args) -> Result<()> {
     let Processes { references, masters, nodes } = processes;
     let last_region = nodes.iter().map(|node| node.region).max().unwrap_or(0);
     let masters_in = |region| masters.iter().filter(|master| master.region == region).count();
-    let fewest = (0..=last_region).map(masters_in).min().unwrap_or(0);
-    let mut shape =
-        args.shape.shape_to_grow(u32::from(last_region) + 1, fewest as u32, nodes.len() as u32);
+    let fewest = (0..=last_region).map(masters_in).filter(|&it| it > 0).min();
+    let mut shape = args.shape.shape_to_grow(
+        u32::from(last_region) + 1,
+        fewest.map(|it| it as u32),
+        nodes.len() as u32,
+    );
     shape.settings.allow_faults = args.allow_faults;
     shape.settings.restores = args.restores;
     let mut cluster = ClusterFile::found(&args.dir, shape, references, masters, nodes);

@@ -23,8 +23,8 @@ pub struct LayoutArgs {
     /// Each is home to an equal share of the wallets. [default: 1]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=64))]
     regions: Option<u32>,
-    /// Time masters in each region. [default: 5]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=64))]
+    /// Time masters in each region. With 0, the nodes run them. [default: 5]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(0..=32))]
     masters: Option<u16>,
     /// Event loops in each node. [default: from this host's cores]
     #[arg(long)]
@@ -102,7 +102,8 @@ impl LayoutArgs {
     fn layout(&self) -> LocalLayout {
         let default = LocalLayout::default();
         let masters = self.masters.unwrap_or(default.masters);
-        let mut shape = self.shape.shape(self.regions.unwrap_or(1), masters.into());
+        let mut shape =
+            self.shape.shape(self.regions.unwrap_or(1), (masters > 0).then_some(masters.into()));
         shape.settings.allow_faults = true;
         shape.settings.simulated_wan_round_trip_ms = self.wan_ms.unwrap_or(0);
         let needed = u16::try_from(shape.regions.max(shape.replicas)).unwrap_or(default.nodes);
@@ -125,7 +126,13 @@ impl UpArgs {
         let own = [
             ("--nodes", differs(layout.nodes, founders)),
             ("--regions", differs(layout.regions, cluster.regions)),
-            ("--masters", differs(layout.masters, cluster.masters_in(0).count() as u16)),
+            (
+                "--masters",
+                differs(
+                    layout.masters,
+                    cluster.listed_masters().filter(|it| it.region == 0).count() as u16,
+                ),
+            ),
             ("--lanes", differs(layout.lanes, cluster.nodes[0].lanes)),
             ("--wan-ms", differs(layout.wan_ms, cluster.settings.simulated_wan_round_trip_ms)),
             ("--base-port", differs(self.base_port, base_port)),

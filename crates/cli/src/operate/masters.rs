@@ -55,17 +55,27 @@ pub fn describe_offset(offset: Span) -> Option<String> {
 pub fn left_behind<'a>(cluster: &'a ClusterFile, retired: &[String]) -> Vec<&'a Master> {
     let is_left = |master: &&Master| {
         let nodes = || cluster.nodes.iter().filter(|it| it.machine == master.machine);
-        nodes().any(|it| retired.contains(&it.name)) && nodes().all(|it| it.retired.is_some())
+        match master.is_in_node {
+            true => retired.contains(&master.name),
+            false => {
+                nodes().any(|it| retired.contains(&it.name))
+                    && nodes().all(|it| it.retired.is_some())
+            }
+        }
     };
     cluster.masters.iter().filter(is_left).collect()
 }
 
 pub fn warn_of(left: &[&Master]) -> Option<String> {
     let names = Vec::from_iter(left.iter().map(|it| format!("{} on {}", it.name, it.machine)));
+    let way = match left.iter().all(|it| it.is_in_node) {
+        true => "run `meridian move-masters`",
+        false => "see \"Changing the masters\" in docs/deploy.md",
+    };
     (!left.is_empty()).then(|| {
         format!(
             "Keep these machines on, although their nodes are retired, since the cluster needs their time masters: \
-             {}. To move those, see \"Changing the masters\" in docs/deploy.md.",
+             {}. To move those, {way}.",
             names.join(", ")
         )
     })

@@ -8,6 +8,7 @@ pub mod init;
 pub mod local;
 pub mod masters;
 pub mod migrate;
+pub mod move_masters;
 pub mod placement;
 mod protection;
 pub mod rebalance;

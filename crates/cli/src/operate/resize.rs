@@ -128,7 +128,11 @@ pub fn replace(args: ReplaceArgs) -> Result<()> {
     let (_, old) = cluster.node(&args.node)?;
     ensure!(old.retired.is_none(), "{} is already retired", old.name);
     let host = args.host.map_or_else(|| local_host(cluster), Ok)?;
-    let add = vec![args.new.applied_to(cluster.next_node(old.region, &host), old)];
+    let (source, source_key) = (old.source.clone(), old.source_key.clone());
+    let add = vec![
+        args.new
+            .applied_to(Node { source, source_key, ..cluster.next_node(old.region, &host) }, old),
+    ];
     args.follow.carry_out(&canvass, Change { add, retire: vec![args.node], ..Change::default() })
 }
 
@@ -153,7 +157,7 @@ impl Follow {
             Ok(change.tagged())
         };
         let quorum = if self.without_majority { Quorum::ThoseThatAnswer } else { Quorum::Majority };
-        let (cluster, missed) = canvass.publish_for(checked, quorum)?;
+        let (mut cluster, missed) = canvass.publish_for(checked, quorum)?;
         let added: Vec<_> = change.add.iter().map(|node| node.name.as_str()).collect();
         eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
         cluster.outgrown().inspect(|warning| eprintln!("{warning}"));
@@ -180,6 +184,7 @@ impl Follow {
             Surveyor::new(&cluster)?
                 .wait_for(Goal::Settled, patience, progress())
                 .context("the move goes on; follow it with `meridian status --wait settled`")?;
+            cluster = super::move_masters::move_in_steps(&cluster)?;
             if local {
                 change.retire.iter().try_for_each(|name| fleet.dismiss(name))?;
             }

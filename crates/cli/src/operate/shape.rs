@@ -19,7 +19,7 @@ pub struct ShapeArgs {
     /// Whose clocks must have passed a timestamp before it is confirmed.
     #[arg(long, value_name = "two-clocks|every-node", value_parser = as_in_file::<CommitWait>)]
     commit_wait: Option<CommitWait>,
-    /// How many of a region's masters may lie. [default: 2, or as many as fewer masters allow]
+    /// How many of a region's masters may lie. [default: 2, or as many as fewer listed masters allow]
     #[arg(long)]
     liars: Option<u32>,
     /// How long a node may be silent before its replicas are remade on others. 0 is never. [default: 300]
@@ -39,8 +39,8 @@ pub fn as_in_file<T: DeserializeOwned>(word: &str) -> Result<T, serde::de::value
 }
 
 impl ShapeArgs {
-    /// `masters` is the fewest that a region has.
-    pub fn shape(&self, regions: u32, masters: u32) -> Shape {
+    /// `masters` is the fewest that a region lists, if any does.
+    pub fn shape(&self, regions: u32, masters: Option<u32>) -> Shape {
         let (shape, settings) = (Shape::default(), Settings::default());
         Shape {
             regions,
@@ -50,7 +50,9 @@ impl ShapeArgs {
             secure: !self.insecure,
             settings: Settings {
                 commit_wait: self.commit_wait.unwrap_or(settings.commit_wait),
-                liars: self.liars.unwrap_or(settings.liars.min(masters.saturating_sub(1) / 2)),
+                liars: self.liars.unwrap_or(
+                    masters.map_or(settings.liars, |it| settings.liars.min((it - 1) / 2)),
+                ),
                 heal_after_s: self.heal_after_s.unwrap_or(settings.heal_after_s),
                 trust_disks: self.trust_disks,
                 insecure: self.insecure,
@@ -60,7 +62,7 @@ impl ShapeArgs {
     }
 
     /// The same with `init`'s defaults, which leave `nodes` room to grow.
-    pub fn shape_to_grow(&self, regions: u32, masters: u32, nodes: u32) -> Shape {
+    pub fn shape_to_grow(&self, regions: u32, masters: Option<u32>, nodes: u32) -> Shape {
         let (shape, ample) = (self.shape(regions, masters), groups_to_grow(nodes, regions));
         if self.groups.is_some() {
             return shape;

@@ -42,6 +42,7 @@ mod measuring;
 mod memory;
 mod misleading;
 mod missed_epochs;
+mod node_masters;
 mod observe;
 mod old_files;
 mod old_keys;

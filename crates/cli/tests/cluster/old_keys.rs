@@ -150,7 +150,7 @@ fn a_revoked_host_has_no_key_with_which_to_answer_for_another_master() {
     let held = Vec::from_iter(
         held.iter().flat_map(|it| it.lines()).filter_map(|it| it.split_once(" AES128")),
     );
-    assert_eq!(held.len(), 2 * (file.masters.len() + file.references.len()));
+    assert_eq!(held.len(), 2 * (file.masters.len() + file.references.len()) + 1);
     let sound = std::fs::read_to_string(secrets.join("master0.ntp")).unwrap();
     let (_, secret) = sound.split_once(&format!("{own} AES128")).unwrap();
     let secret = secret.lines().next().unwrap();

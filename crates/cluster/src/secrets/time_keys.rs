@@ -3,8 +3,11 @@
 //! The operator's `ntp.key` gives each server a secret, and that secret gives a key for each key id. So a server
 //! needs no list of its askers, and a host's files let it answer for no server but its own.
 //!
-//! `<name>.ntp` has that process's key towards each server, and a server's own secret. A folder without that file
-//! derives the same from `ntp.key`. Both are in chrony's `keyfile` format.
+//! A node may come to run a master, and its elders' files are written before it exists. So between two nodes, the keys
+//! of both directions follow from the secret of the elder, and the younger's file has them.
+//!
+//! `<name>.ntp` has that process's secret, and the keys that do not follow from it. A folder that has `ntp.key` derives
+//! the same from that. Both are in chrony's `keyfile` format.
 
 use std::path::Path;
 
@@ -30,6 +33,11 @@ impl NtpKey {
     /// The key with this id, for a server whose secret this is.
     pub fn for_asker(&self, id: u32) -> Self {
         self.derive(id, &id.to_be_bytes())
+    }
+
+    /// It differs from every key that this node answers under, so no question of its own can be sent back to it.
+    fn towards_younger(&self, id: u32) -> Self {
+        self.derive(id, &[&b"towards"[..], &id.to_be_bytes()].concat())
     }
 
     fn derive(&self, id: u32, label: &[u8]) -> Self {
@@ -63,35 +71,74 @@ pub fn key_id(asker: &str, server: &str) -> u32 {
 pub struct TimeKeys {
     name: String,
     secrets: Secrets,
-    are_roots: bool,
+    /// Under one id the first signs. A second is only accepted, so that one can replace the other.
     keys: Vec<NtpKey>,
+    /// If it is a node: the others that may run a master, by whether they joined before it or after.
+    elders: Vec<String>,
+    youngers: Vec<String>,
 }
 
 impl TimeKeys {
-    /// Its key towards `server`, or its secret if it is that server. The first signs. A second is only accepted, so
-    /// that one can replace the other.
+    /// That from which the keys of its askers follow.
+    pub fn secret(&self) -> Result<Vec<NtpKey>> {
+        self.unless_empty(self.under(key_id(&self.name, &self.name)).cloned().collect(), &self.name)
+    }
+
     pub fn towards(&self, server: &str) -> Result<Vec<NtpKey>> {
-        let (name, id) = (&self.name, key_id(&self.name, server));
-        let from_root = |root: &NtpKey| {
-            let secret = root.derive(id, server.as_bytes());
-            if name == server { secret } else { secret.for_asker(id) }
+        let id = key_id(&self.name, server);
+        let keys = if server == self.name {
+            self.secret()?.iter().map(|it| it.for_asker(id)).collect()
+        } else if self.youngers.iter().any(|it| it == server) {
+            self.secret()?.iter().map(|it| it.towards_younger(id)).collect()
+        } else {
+            self.under(id).cloned().collect()
         };
-        let keys: Vec<_> = match self.are_roots {
-            true => self.keys.iter().map(from_root).collect(),
-            false => self.keys.iter().filter(|it| it.id == id).cloned().collect(),
-        };
+        self.unless_empty(keys, server)
+    }
+
+    fn unless_empty(&self, keys: Vec<NtpKey>, server: &str) -> Result<Vec<NtpKey>> {
         if keys.is_empty() {
             let problem = format!(
                 "it has no key for {server}; run `meridian cert time-keys` where {ROOT} is, and copy it here again"
             );
-            return Err(self.secrets.unusable(&file_of(name), problem));
+            return Err(self.secrets.unusable(&file_of(&self.name), problem));
         }
         Ok(keys)
+    }
+
+    /// The keys with which it is asked that do not follow from its secret.
+    pub fn of_elders(&self) -> Vec<NtpKey> {
+        self.elders.iter().flat_map(|it| self.under(key_id(it, &self.name))).cloned().collect()
+    }
+
+    fn under(&self, id: u32) -> impl Iterator<Item = &NtpKey> {
+        self.keys.iter().filter(move |it| it.id == id)
     }
 }
 
 fn file_of(name: &str) -> String {
     format!("{name}.{EXTENSION}")
+}
+
+/// All that the process called `name` holds, each with a remark.
+fn derive_all(roots: &[NtpKey], cluster: &ClusterFile, name: &str) -> Vec<(String, Vec<NtpKey>)> {
+    let secrets =
+        |of: &str| Vec::from_iter(roots.iter().map(|it| it.derive(key_id(of, of), of.as_bytes())));
+    let (elders, _) = cluster.elders_and_youngers(name);
+    let mut all = vec![("its own secret".to_owned(), secrets(name))];
+    for server in cluster
+        .listed_time_servers()
+        .chain(elders.iter().map(String::as_str))
+        .filter(|&it| it != name)
+    {
+        let keys = secrets(server).into_iter().map(|it| it.for_asker(key_id(name, server)));
+        all.push((format!("towards {server}"), keys.collect()));
+    }
+    for elder in elders.iter().filter(|_| cluster.node(name).is_ok()) {
+        let keys = secrets(elder).into_iter().map(|it| it.towards_younger(key_id(elder, name)));
+        all.push((format!("from {elder}"), keys.collect()));
+    }
+    all
 }
 
 impl Secrets {
@@ -105,16 +152,16 @@ impl Secrets {
         if !crate::validate::is_plain_name(name) {
             return Err(self.unusable(&file_of(name), "a name is letters, digits, `-`, `_` or `.`"));
         }
-        let (held, mut text) = (self.derived_time_keys(name)?, String::new());
-        for server in cluster.time_servers() {
-            text += &format!("# {server}\n");
-            text.extend(held.towards(server)?.iter().map(NtpKey::line));
+        let mut text = String::new();
+        for (remark, keys) in derive_all(&self.time_roots()?, cluster, name) {
+            text += &format!("# {remark}\n");
+            text.extend(keys.iter().map(NtpKey::line));
         }
         self.write(&file_of(name), &text)
     }
 
     /// Those of the process called `name`. With no name, they are the operator's, or else any that this host has.
-    pub fn time_keys(&self, name: Option<&str>) -> Result<TimeKeys> {
+    pub fn time_keys(&self, cluster: &ClusterFile, name: Option<&str>) -> Result<TimeKeys> {
         let any = || {
             let files = self.folder.read_dir().ok()?.flatten().map(|it| it.path());
             let file = files.filter(|it| it.extension() == Some(EXTENSION.as_ref())).min()?;
@@ -123,19 +170,20 @@ impl Secrets {
         let has_root = self.folder.join(ROOT).exists();
         let name = name.map(str::to_owned).or_else(|| any().filter(|_| !has_root));
         let name = name.unwrap_or_else(|| OPERATOR.into());
-        if has_root {
-            return self.derived_time_keys(&name);
-        }
-        let keys = self.read_keys(&file_of(&name))?;
-        Ok(TimeKeys { name, secrets: self.clone(), are_roots: false, keys })
+        let keys = match has_root {
+            true => derive_all(&self.time_roots()?, cluster, &name)
+                .into_iter()
+                .flat_map(|it| it.1)
+                .collect(),
+            false => self.read_keys(&file_of(&name))?,
+        };
+        let (elders, youngers) = cluster.elders_and_youngers(&name);
+        Ok(TimeKeys { name, secrets: self.clone(), keys, elders, youngers })
     }
 
-    fn derived_time_keys(&self, name: &str) -> Result<TimeKeys> {
-        let keys = self.read_keys(ROOT)?;
-        if keys.len() > 2 {
-            return Err(self.unusable(ROOT, "expected one or two keys"));
-        }
-        Ok(TimeKeys { name: name.into(), secrets: self.clone(), are_roots: true, keys })
+    fn time_roots(&self) -> Result<Vec<NtpKey>> {
+        let keys = Some(self.read_keys(ROOT)?).filter(|it| it.len() <= 2);
+        keys.ok_or_else(|| self.unusable(ROOT, "expected one or two keys"))
     }
 
     fn read_keys(&self, file: &str) -> Result<Vec<NtpKey>> {
@@ -153,15 +201,22 @@ impl ClusterFile {
         Secrets::in_folder(self.folder().into()).read_keys(&file.to_string_lossy())
     }
 
-    /// The references and the masters.
-    pub fn time_servers(&self) -> impl Iterator<Item = &str> {
+    /// The nodes before and after that one, if any nodes run masters. To another asker, all are elders.
+    fn elders_and_youngers(&self, name: &str) -> (Vec<String>, Vec<String>) {
+        let has_any = self.masters.iter().any(|it| it.is_in_node);
+        let mut names = self.nodes.iter().filter(|_| has_any).map(|it| it.name.clone());
+        (names.by_ref().take_while(|it| it != name).collect(), names.collect())
+    }
+
+    /// The references, and the masters that are processes of their own.
+    pub fn listed_time_servers(&self) -> impl Iterator<Item = &str> {
         let references = self.references.iter().map(|it| it.name.as_str());
-        references.chain(self.masters.iter().map(|it| it.name.as_str()))
+        references.chain(self.listed_masters().map(|it| it.name.as_str()))
     }
 
     /// The processes that need a file of time keys.
     pub fn time_askers(&self) -> impl Iterator<Item = &str> {
         let nodes = (0..).zip(&self.nodes).filter(|it| !self.is_node_revoked(it.0));
-        self.time_servers().chain(nodes.map(|it| it.1.name.as_str()))
+        self.listed_time_servers().chain(nodes.map(|it| it.1.name.as_str()))
     }
 }

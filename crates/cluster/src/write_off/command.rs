@@ -18,7 +18,7 @@ const PATIENCE: Span = Span::from_secs(20);
 pub enum Step {
     Send(Vec<(NodeId, GroupId, WriteOffOrder)>),
     /// Make this the next epoch, without the votes of the lost nodes, and offer it to every node.
-    Publish(Change),
+    Publish(Box<Change>),
     Wait,
     Done,
 }
@@ -211,7 +211,7 @@ impl Command {
         let Plan { lost, generation, groups } = &self.plan;
         let groups = groups.keys().copied().collect();
         let revoked = self.plan.survivors().into_iter().filter(|&it| file.is_node_revoked(it));
-        Step::Publish(Change {
+        Step::Publish(Box::new(Change {
             write_offs: vec![Fence {
                 epoch: 0,
                 generation: *generation,
@@ -220,7 +220,7 @@ impl Command {
             }],
             survivors: revoked.map(|it| file.nodes[usize::from(it)].name.clone()).collect(),
             ..Change::default()
-        })
+        }))
     }
 
     /// A frozen log does not change, so a replica that has refused will always refuse. Only then is another asked.

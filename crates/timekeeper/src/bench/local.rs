@@ -31,7 +31,10 @@ impl LocalMasters {
         let (listen, folder) = (SocketAddr::from(([127, 0, 0, 1], 0)), tempfile::tempdir()?);
         let secret = u128::from(os::random()) << 64 | u128::from(os::random());
         let secret = NtpKey { id: 1, bytes: Secret::new(secret.to_ne_bytes()) };
-        let keys = ServerKeys(Vec::from_iter(has_keys.then_some(secret)));
+        let keys = ServerKeys {
+            secrets: Vec::from_iter(has_keys.then_some(secret)),
+            of_elders: Vec::new(),
+        };
         let reference = Reference::start(listen, keys.clone())?;
         let upstream = Upstream::References(vec![TimeSource::at(
             "reference",

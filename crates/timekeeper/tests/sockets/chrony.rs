@@ -87,7 +87,7 @@ fn chronyd_follows_our_master(keyed: bool) {
     let port = local.masters[0].address().port();
     let option = if keyed { "key 9" } else { "" };
     let config = format!("server 127.0.0.1 port {port} minpoll -4 maxpoll -4 {option}\n");
-    let keys = String::from_iter(local.keys.0.iter().map(|it| it.for_asker(9).line()));
+    let keys = String::from_iter(local.keys.secrets.iter().map(|it| it.for_asker(9).line()));
     let Some(chronyd) = Chronyd::start(&config, &keys) else { return };
     eventually("chronyd selects our master", || {
         chronyd.tracking().is_some_and(|(address, stratum)| address == "127.0.0.1" && stratum > 1)
