@@ -84,7 +84,7 @@ fn each_fault_is_named() {
         ("groups = 64", "groups = 65", "`groups` is 65"),
         ("replicas = 3", "replicas = 2", "must be 1, 3, 5 or 7"),
         ("replicas = 3", "replicas = 5", "epoch 0 has 3"),
-        ("regions = 1", "regions = 2", "region 1 has masters on 0"),
+        ("regions = 1", "regions = 2", "has those on 0 machines"),
         ("region = 0", "region = 1", "the regions are 0 to 0"),
         ("name = \"node1\"", "name = \"node0\"", "`node0` is used twice"),
         ("name = \"node1\"", "name = \"../x\"", "must be letters"),

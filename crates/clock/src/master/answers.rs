@@ -68,8 +68,10 @@ impl Master {
         self.unsaved_count = Some(reminders::record(answer.id, answer.count));
         let lasting = ceiling.unwrap_or(answer);
         let record = reminders::record(lasting.id, lasting.count).1;
-        if let Some(place) = lasting.place_on_disk().filter(|&it| self.on_disk[it].0 != record) {
-            self.on_disk[place] = (record, true);
+        if let Some(place) = lasting.place_on_disk()
+            && self.on_disk.insert(place, record) != Some(record)
+        {
+            self.due_on_disk = Some((place * reminders::RECORD_BYTES, record));
         }
         answer
     }
@@ -129,6 +131,7 @@ impl Master {
             is_live: live.is_some(),
             is_quiet: live.is_none() && is_ready,
             has_served: self.has_served(),
+            is_stepping: self.source.is_stepping(now),
             floor: self.floor(),
             restarted: self.durable.1,
             blindness: self.source.blindness(now),

@@ -3,7 +3,7 @@
 use meridian_clock::master::Status;
 use meridian_clock::{Fault, reminders};
 use meridian_model::NodeId;
-use meridian_time::{Span, Timestamp};
+use meridian_time::{Reminder, Span, Timestamp};
 
 use super::{Event, World};
 use crate::dice::{Dice, millis};
@@ -103,6 +103,21 @@ impl World {
                     let answer =
                         reminders::decode_answer(&answer, None).expect("it is not damaged");
                     it.remembered.hear(&number.to_string(), answer);
+                }
+            }
+        }
+    }
+
+    /// As the command does, in every region.
+    pub(super) fn tell_masters_of_write_off(&mut self, epoch: u32) {
+        self.masters_now();
+        for subject in Reminder::OF_A_WRITE_OFF {
+            let question =
+                Reminder { id: Reminder::id("", subject), count: epoch.into(), round: 0 };
+            let request = reminders::encode_question(question, None);
+            for region in 0..self.shape.regions as usize {
+                for host in self.masters.of_region(region) {
+                    self.masters.ask(host, &request, 0);
                 }
             }
         }
