@@ -52,3 +52,4 @@ def test_a_statement_pages_from_its_newest_line_with_references(cluster):
         page = driver.ask("newest", 1000, 3)
         page += driver.ask("newest", 1000, 3, page[-1].split()[3])
         assert [line.split()[4] for line in page] == ["r5", "r4", "r3", "r2", "r1"], driver.name
+        assert driver.ask("references", 1000) == ["r1", "r2", "r3", "r4", "r5"], driver.name

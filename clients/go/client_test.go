@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -191,6 +192,27 @@ func TestARequestLeavesNodesThatAreAliveButFailEveryTry(t *testing.T) {
 	cutOff := inTurn(&pb.Failure{})
 	if _, err := clientOf(t, cutOff, cutOff, inTurn(nil)).Transfer(t.Context(), payment); err != nil || len(cutOff.sent()) != 2 {
 		t.Errorf("%v after %d failed tries", err, len(cutOff.sent()))
+	}
+}
+
+func TestATimeThatDoesNotFitIsInvalidAndIsNotSent(t *testing.T) {
+	node, far := inTurn(nil), time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
+	client, legs := clientOf(t, node), payment.Legs
+	for _, operation := range []Operation{
+		Hold{ID: NewID(), Legs: legs, ExpiresAt: TimestampOf(far)},
+		Hold{ID: NewID(), Legs: legs, ExpiresAt: TimestampOf(time.Time{})},
+		Hold{ID: NewID(), Legs: legs, ExpiresAfter: time.Until(far)},
+		Void{ID: NewID(), Hold: Identity{1, NewID()}, ValidUntil: TimestampOf(far)},
+	} {
+		if _, err := client.Apply(t.Context(), operation); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "2262") {
+			t.Errorf("%+v: %v", operation, err)
+		}
+	}
+	if _, err := client.Transfer(t.Context(), Transfer{ID: NewID(), Legs: legs, ValidUntil: TimestampOf(far)}); !errors.Is(err, ErrInvalid) {
+		t.Errorf("a transfer's deadline: %v", err)
+	}
+	if len(node.sent()) != 0 {
+		t.Error("one was sent")
 	}
 }
 

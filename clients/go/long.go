@@ -122,10 +122,19 @@ func rowsOf[Wire, Row any, Part part[Wire]](ctx context.Context, c *Client, read
 
 // Statement yields a wallet's postings in order. They are complete if it yields no error.
 func (c *Client) Statement(ctx context.Context, wallet uint64, period Period) iter.Seq2[Posting, error] {
+	return c.statement(ctx, wallet, period, false)
+}
+
+// StatementWithReferences is [Client.Statement] with each posting's reference, which costs a lookup for each.
+func (c *Client) StatementWithReferences(ctx context.Context, wallet uint64, period Period) iter.Seq2[Posting, error] {
+	return c.statement(ctx, wallet, period, true)
+}
+
+func (c *Client) statement(ctx context.Context, wallet uint64, period Period, references bool) iter.Seq2[Posting, error] {
 	return rowsOf(ctx, c, longRead[pb.StatementPart, Posting]{
 		period: period,
 		open: func(ctx context.Context, ledger pb.LedgerClient, period Period) (pb.Ledger_StatementClient, error) {
-			return ledger.Statement(ctx, &pb.StatementRequest{Wallet: wallet, Period: period.encode(), Seen: c.seen.Load()})
+			return ledger.Statement(ctx, &pb.StatementRequest{Wallet: wallet, Period: period.encode(), Seen: c.seen.Load(), WithReferences: references})
 		},
 		rows:   decodePostings,
 		cursor: func(row Posting) Cursor { return row.Cursor },

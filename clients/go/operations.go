@@ -3,6 +3,7 @@ package meridian
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -107,6 +108,8 @@ func (c *Client) Apply(ctx context.Context, operation Operation) (Timestamp, err
 		return 0, invalid("MALFORMED", "the operation has no id")
 	case wire.Kind == nil:
 		return 0, invalid("MALFORMED", "give a hold one expiry, and an amendment one change")
+	case isClamped(wire.GetValidUntil()) || isClamped(wire.GetHold().GetExpiresAt()) || isClamped(wire.GetHold().GetExpiresAfterNanos()):
+		return 0, invalid("MALFORMED", "a time must fit 64 bits of nanoseconds, which end in 2262")
 	case legs > legsMax:
 		return 0, invalid("LEG_COUNT", "a transfer has 2 to %d legs, not %d", legsMax, legs)
 	case len(wire.Reference) > referenceBytesMax:
@@ -125,6 +128,9 @@ func (c *Client) Apply(ctx context.Context, operation Operation) (Timestamp, err
 func (c *Client) ApplyMany(ctx context.Context, operations []Operation) []Result {
 	return sendMany(ctx, operations, c.Apply)
 }
+
+// isClamped reports whether this is what [TimestampOf] or [time.Until] gives for a time that does not fit.
+func isClamped(nanos int64) bool { return nanos == math.MaxInt64 || nanos == math.MinInt64 }
 
 func legsOf(wire *pb.Operation) []*pb.Operation_Leg {
 	return slices.Concat(wire.GetTransfer().GetLegs(), wire.GetHold().GetLegs(), wire.GetCapture().GetLegs())

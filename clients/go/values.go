@@ -13,6 +13,7 @@ import (
 type Timestamp int64
 
 // TimestampOf converts a time. Timestamps run from 1677 to 2262, and a time beyond them gives the first or the last.
+// A write that has either as its expiry or deadline is invalid.
 func TimestampOf(t time.Time) Timestamp { return Timestamp(t.Sub(time.Unix(0, 0))) }
 
 // Time converts it to a time.
@@ -200,7 +201,7 @@ type Posting struct {
 	ID                   ID
 	Change, BalanceAfter int64
 	Cursor               Cursor
-	// Reference is set only by [Client.NewestPostings].
+	// Reference is set only by [Client.NewestPostings] and [Client.StatementWithReferences].
 	Reference string
 }
 

@@ -101,6 +101,9 @@ def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
         case ["statement", wallet, *after]:
             for posting in client.statement(int(wallet), after[0] if after else 0):
                 yield posting.timestamp, posting.owner, posting.id, posting.cursor
+        case ["references", wallet]:
+            for posting in client.statement(int(wallet), references=True):
+                yield (posting.reference,)
         case ["journal", *after]:
             for commit in client.journal(after[0] if after else 0):
                 yield commit.timestamp, commit.transfer.owner, commit.transfer.id, commit.cursor

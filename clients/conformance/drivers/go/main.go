@@ -187,6 +187,10 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 		for row, failed := range client.Statement(ctx, unsigned(args[0]), period(args[1:])) {
 			lines, err = append(lines, []any{row.Timestamp, row.Owner, row.ID, row.Cursor}), failed
 		}
+	case "references":
+		for row, failed := range client.StatementWithReferences(ctx, unsigned(args[0]), meridian.Period{}) {
+			lines, err = append(lines, []any{row.Reference}), failed
+		}
 	case "journal":
 		for row, failed := range client.Journal(ctx, period(args)) {
 			if failed != nil {

@@ -236,6 +236,9 @@ public final class Driver {
               parseUnsignedLong(words.get(1)),
               period(words, 2),
               it -> lines.add(row(it.time(), it.owner(), it.id(), it.cursor())));
+      case "references" ->
+          client.statementWithReferences(
+              parseUnsignedLong(words.get(1)), Period.ALL, it -> lines.add(it.reference()));
       case "journal" ->
           client.journal(
               period(words, 1),

@@ -306,10 +306,13 @@ class AsyncClient:
             request.after.CopyFrom(page.next)
 
     def statement(
-        self, wallet: int, after: After = 0, until: ReadAt = None
+        self, wallet: int, after: After = 0, until: ReadAt = None, *, references: bool = False
     ) -> AsyncGenerator[Posting, None]:
-        """The wallet's postings above `after`, in order. It ends normally only when complete."""
-        return _rows(self._statement_pages(wallet, after, until))
+        """The wallet's postings above `after`, in order. It ends normally only when complete.
+
+        With `references`, each has its transfer's reference, which costs a lookup for each line.
+        """
+        return _rows(self._statement_pages(wallet, after, until, references))
 
     def journal(self, after: After = 0, until: ReadAt = None) -> AsyncGenerator[Commit, None]:
         """Every commit above `after`, in order. It ends normally only when complete."""
@@ -367,16 +370,17 @@ class AsyncClient:
         return contextlib.aclosing(_calls.parts(self._session().links, self._timeout, *call))
 
     async def _statement_pages(
-        self, wallet: int, after: After, until: ReadAt
+        self, wallet: int, after: After, until: ReadAt, references: bool
     ) -> AsyncGenerator[Iterator[Posting], None]:
-        request = ledger.StatementRequest(wallet=wallet, period=_wire.encode_period(after, until))
+        period = _wire.encode_period(after, until)
+        request = ledger.StatementRequest(wallet=wallet, period=period, with_references=references)
         async with self._parts(
             "Statement", request, ledger.StatementPart, lambda part: len(part.lines)
         ) as parts:
             async for part in parts:
                 if part.lines:
                     request.period.after_cursor = part.lines[-1].cursor
-                    yield map(_wire.decode_posting, part.lines)
+                    yield (_wire.decode_posting(line, references) for line in part.lines)
 
     async def _journal_pages(
         self, after: After, until: ReadAt

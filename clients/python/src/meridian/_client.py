@@ -161,9 +161,14 @@ class Client:
         """The wallet's open holds in one snapshot, soonest to expire first."""
         return _rows(self._inner._hold_pages(wallet, at))
 
-    def statement(self, wallet: int, after: After = 0, until: ReadAt = None) -> Iterator[Posting]:
-        """The wallet's postings above `after`, in order. It ends normally only when complete."""
-        return _rows(self._inner._statement_pages(wallet, after, until))
+    def statement(
+        self, wallet: int, after: After = 0, until: ReadAt = None, *, references: bool = False
+    ) -> Iterator[Posting]:
+        """The wallet's postings above `after`, in order. It ends normally only when complete.
+
+        With `references`, each has its transfer's reference, which costs a lookup for each line.
+        """
+        return _rows(self._inner._statement_pages(wallet, after, until, references))
 
     def journal(self, after: After = 0, until: ReadAt = None) -> Iterator[Commit]:
         """Every commit above `after`, in order. It ends normally only when complete."""

@@ -232,8 +232,8 @@ class Posting:
     balance_after: int
     cursor: str = field(default="", compare=False)
     """As in `Commit`."""
-    reference: str = ""
-    """Only `newest_postings` sets it."""
+    reference: str | None = None
+    """`None` from a `statement` that was not asked for `references`."""
 
 
 @dataclass(frozen=True, slots=True)

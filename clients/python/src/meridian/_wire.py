@@ -33,11 +33,10 @@ def decode_transfer(wire: pb.Transfer) -> Transfer:
     return Transfer(decode_id(wire.id), legs, wire.owner, wire.currency or None, wire.reference)
 
 
-def decode_posting(wire: ledger.StatementLine) -> Posting:
+def decode_posting(wire: ledger.StatementLine, has_reference: bool = True) -> Posting:
     at, change, balance = wire.position, wire.change, wire.balance_after
-    return Posting(
-        at.timestamp, at.owner, decode_id(at.id), change, balance, wire.cursor, wire.reference
-    )
+    text = wire.reference if has_reference else None
+    return Posting(at.timestamp, at.owner, decode_id(at.id), change, balance, wire.cursor, text)
 
 
 def decode_reason(number: int) -> str:

@@ -60,7 +60,7 @@ public final class Answers {
   /** What one hold still reserves of one wallet. */
   public record OpenHold(Operation.Identity hold, long amount, Instant expiry) {}
 
-  /** A row of a statement. */
+  /** A row of a statement. Its reference is empty unless the call fetches references. */
   public record Posting(
       Instant time,
       long owner,

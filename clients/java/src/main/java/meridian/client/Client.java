@@ -389,15 +389,28 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Gives a wallet's postings in order. Returns the period's end, and only once they are complete.
+   * Gives a wallet's postings in order, without their references. Returns the period's end, and
+   * only once they are complete.
    */
   public Instant statement(long wallet, Period period, Consumer<Posting> each)
+      throws InterruptedException {
+    return statement(wallet, period, false, each);
+  }
+
+  /** The same with each posting's reference, which costs a lookup for each. */
+  public Instant statementWithReferences(long wallet, Period period, Consumer<Posting> each)
+      throws InterruptedException {
+    return statement(wallet, period, true, each);
+  }
+
+  private Instant statement(long wallet, Period period, boolean references, Consumer<Posting> each)
       throws InterruptedException {
     Function<Period, StatementRequest> request =
         it ->
             StatementRequest.newBuilder()
                 .setWallet(wallet)
                 .setPeriod(it.wire)
+                .setWithReferences(references)
                 .setSeen(links.seen.get())
                 .build();
     var read =
