@@ -356,6 +356,21 @@ fn journals_that_nobody_reads_block_no_audit() {
 }
 
 #[test]
+fn journals_that_a_connection_leaves_unread_give_way_to_its_next() {
+    let cluster = Cluster::start();
+    cluster.open(1_000, 100 * 999);
+    (0..60).for_each(|id| _ = cluster.pay(id, &payroll()));
+    let deaf = block_on(endpoint(&cluster).initial_stream_window_size(1).connect()).unwrap();
+    let deaf = ledger(&cluster, deaf, Role::Auditor);
+    let mut unread = vec![];
+    eventually("it has begun more than it has places for", || {
+        unread.extend(block_on(deaf.clone().journal(pb::JournalRequest::default())));
+        unread.len() > limits::LONG_READS_PER_CONNECTION + 2
+    });
+    assert!(counted(&cluster, Limit::ReaderTime) > 0);
+}
+
+#[test]
 fn unfinished_requests_are_limited_by_connection_by_token_and_in_time() {
     let cluster = Cluster::start();
     cluster.open(2, 10);

@@ -44,10 +44,15 @@ impl Readers {
         let (place, token) = (caller.place.clone(), caller.permit.id);
         let mut kept = self.0.lock();
         let mut readers: Vec<_> = kept.iter().filter_map(Weak::upgrade).collect();
-        let own = readers.iter().filter(|reader| Arc::ptr_eq(&reader.place, &place)).count();
-        let is_full = readers.len() >= limits::LONG_READS;
-        let leaver = is_full.then(|| stalled(&readers).or_else(|| surplus(&readers, token)));
-        if own >= limits::LONG_READS_PER_CONNECTION || leaver == Some(None) {
+        let is_own = |reader: &Reader| Arc::ptr_eq(&reader.place, &place);
+        let own = readers.iter().filter(|it| is_own(it)).count();
+        let leaver = if own >= limits::LONG_READS_PER_CONNECTION {
+            Some(stalled(&readers, is_own))
+        } else {
+            let is_full = readers.len() >= limits::LONG_READS;
+            is_full.then(|| stalled(&readers, |_| true).or_else(|| surplus(&readers, token)))
+        };
+        if leaver == Some(None) {
             place.refuse(Limit::LongReads, 1);
             return Err(Limit::LongReads);
         }
@@ -63,9 +68,9 @@ impl Readers {
     }
 }
 
-/// The reader that has stalled for longest, if that is too long.
-fn stalled(readers: &[Arc<Reader>]) -> Option<(usize, Limit)> {
-    let (stalled_for, at) = (readers.iter().enumerate())
+/// Of the readers that may leave, the one that has stalled for longest, if that is too long.
+fn stalled(readers: &[Arc<Reader>], may_leave: impl Fn(&Reader) -> bool) -> Option<(usize, Limit)> {
+    let (stalled_for, at) = (readers.iter().enumerate().filter(|it| may_leave(it.1)))
         .filter_map(|(at, reader)| Some((reader.stalled_since.lock().as_ref()?.elapsed(), at)))
         .max()?;
     (stalled_for >= limits::READER_TIME_WHEN_FULL).then_some((at, Limit::ReaderTime))
