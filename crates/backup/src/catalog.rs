@@ -105,11 +105,17 @@ impl Catalog {
         let mut reaching = self.series.iter().filter(|it| it.newest() >= Some(at));
         let heir = reaching.clone().find(|it| it.shared().any(|it| it.0 < at && at <= it.1));
         let series = heir.or(reaching.next().filter(|it| it.since() < Some(at)));
-        let series = series.ok_or(Error::SeriesGone(at))?;
-        series
-            .given_up_at()
-            .filter(|&end| end < at)
-            .map_or(Ok(series), |end| Err(Error::Mixed(end)))
+        series.ok_or(Error::SeriesGone(at))?.unless_mixed_at(at)
+    }
+
+    /// The series that a new cluster's file has for `at`. Unlike [`Catalog::only`], this waives no check.
+    pub fn recorded(&self, id: &SeriesId, at: Timestamp) -> Result<&Series> {
+        self.covering(at)?;
+        let series = self.series.iter().find(|it| it.id == *id).ok_or_else(|| no_series(id))?;
+        match series.newest().ok_or(Error::Empty)? {
+            newest if newest < at => Err(Error::NotCovered { at, newest }),
+            _ => series.unless_mixed_at(at),
+        }
     }
 
     /// Fails if anything is missing that was not pruned.
@@ -132,11 +138,15 @@ impl Catalog {
     pub fn only(mut self, id: &SeriesId) -> Result<Self> {
         self.series.retain(|it| it.id == *id);
         if self.series.is_empty() {
-            return Err(Error::Setup(format!("there is no series {id} here")));
+            return Err(no_series(id));
         }
         self.series[0].notes.clear();
         self.series[0].is_named = true;
         (self.series[0].since_in_head, self.series[0].lacks_head) = (None, false);
         Ok(self)
     }
+}
+
+fn no_series(id: &SeriesId) -> Error {
+    Error::Setup(format!("there is no series {id} here"))
 }

@@ -166,6 +166,10 @@ impl Series {
         self.notes.iter().find_map(|it| if let Note::End(at) = *it { Some(at) } else { None })
     }
 
+    pub(crate) fn unless_mixed_at(&self, at: Timestamp) -> Result<&Self> {
+        self.given_up_at().filter(|&end| end < at).map_or(Ok(self), |end| Err(Error::Mixed(end)))
+    }
+
     pub(crate) fn empty(id: SeriesId) -> Self {
         let (segments, late, notes) = Default::default();
         Self {

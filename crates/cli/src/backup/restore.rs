@@ -97,11 +97,13 @@ pub fn run(args: Args) -> Result<()> {
         cluster = Some((file, id));
     }
     let (repository, catalog) = block_on(args.from.open())?;
-    // The cluster file has a series even if `init` was given none. That must not waive its checks.
-    if let (false, Some(Moment::At(at))) = (is_named, &point.at) {
-        point.series.take_if(|id| catalog.covering(*at).is_ok_and(|it| it.id == *id));
-    }
-    let (series, at) = point.find(catalog)?;
+    let (series, at) = match &point {
+        // The cluster file has a series even if `init` was given none. That must not waive its checks.
+        &PointArgs { at: Some(Moment::At(at)), series: Some(ref id) } if !is_named => {
+            (catalog.recorded(id, at)?.clone(), at)
+        }
+        point => point.find(catalog)?,
+    };
     let restore = Restore { repository, series, at };
     let (fingerprint, next) = if let Some((cluster, node)) = cluster {
         let folder = cluster.locate(&cluster.nodes[usize::from(node)].data_dir);
