@@ -36,7 +36,7 @@ peak=(bench --workload peak --wallets "$WALLETS" --json)
 
 # Notes when each report came, by this host's clock, which a local cluster's time starts from.
 follow() {
-    "$MERIDIAN" backup --to "$dir/backup" --follow --json > >(jq -c --unbuffered '{ts: (.ts / 1e9), at: now}' >"$dir/reports") &
+    "$MERIDIAN" backup --to "$dir/backup" --follow --json > >(jq -c --unbuffered '{ts: ((.ts | tonumber) / 1e9), at: now}' >"$dir/reports") &
     follower=$!
 }
 
@@ -95,12 +95,12 @@ restore_once() {
     { time restored=$("$MERIDIAN" restore --from "$dir/backup" --dir "$dir/cluster" --json "${layout[@]}" 2>&3); } 3>&2 2>"$dir/time"
     up
     served=$EPOCHREALTIME
-    [[ $("$MERIDIAN" audit --json --timeout 5m --at "$(grep -oP '"ts":\K\d+' <<<"$audit")") == "$audit" &&
+    [[ $("$MERIDIAN" audit --json --timeout 5m --at "$(jq -r .ts <<<"$audit")") == "$audit" &&
         $("$MERIDIAN" audit --json | jq .fingerprint) == $(jq .fingerprint <<<"$restored") ]] ||
         { echo "the restored cluster has another fingerprint" >&2; exit 1; }
     "$MERIDIAN" backup verify --from "$dir/backup" --json |
         jq -c "{wallets: $(jq .wallets <<<"$audit"), events, backup_bytes: $(du -sb "$dir/backup" | cut -f1),
-            behind_s_max: $(behind_s_max), lost_s: ($killed - .ts / 1e9), serving_after_s: ($served - $began)} + $(cat "$dir/time")"
+            behind_s_max: $(behind_s_max), lost_s: ($killed - (.ts | tonumber) / 1e9), serving_after_s: ($served - $began)} + $(cat "$dir/time")"
 }
 
 "$action"

@@ -190,7 +190,7 @@ def test_drill_a_ledger_of_the_first_release_migrates_whole(
         cluster.up()
         events = map(json.loads, cluster.run("feed", "--until", "now", "--json").splitlines())
         decided = {
-            (int(it["id"]), it.get("declined_ts", it["ts"])): it for it in events if "id" in it
+            (int(it["id"]), int(it.get("declined_ts", it["ts"]))): it for it in events if "id" in it
         }
         answers = [json.loads(line) for line in history.read_text().splitlines()]
         told = [it for it in answers if it["op"] == "transfer" and "ts" in it]

@@ -97,7 +97,7 @@ def test_a_payment_is_seen_by_every_kind_of_read(healthy, name):
     [paid] = client.ask("transfer", id, f"{a + 1}:-30", f"{a}:29", f"{a + 2}:1")
     at = int(paid.removeprefix("confirmed "))
     assert client.ask("transfer", id, f"{a}:29", f"{a + 2}:1", f"{a + 1}:-30") == [paid]
-    assert healthy.json("lookup", "--owner", a + 1, "--id", id)["ts"] == at
+    assert healthy.json("lookup", "--owner", a + 1, "--id", id)["ts"] == str(at)
 
     assert int(client.ask("now")[0]) > at
     assert client.ask("lookup", a + 1, id) == [paid]

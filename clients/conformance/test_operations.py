@@ -50,7 +50,7 @@ def test_a_capture_or_void_with_its_own_owner_is_read_and_sent_again_as_the_same
     confirmed(client.ask("hold", 1, 3600, f"{a}:-60", f"{b}:60"))
     for id, words in (2, ["capture", "--keep", f"{a}:-5", f"{b}:5"]), (3, ["void"]):
         sent = cluster.json(*words, "--id", id, "--owner", b, "--hold", f"{a}:1", "--timeout", "2m")
-        assert confirmed(client.ask("details", b, id)) == sent["ts"]
+        assert confirmed(client.ask("details", b, id)) == int(sent["ts"])
     assert client.ask("wallets", a) == ["EUR 95 0 0 false"]
 
 

@@ -60,7 +60,7 @@ impl Output {
         value: &T,
         text: impl FnOnce(&T) -> String,
     ) -> std::io::Result<()> {
-        let text = if self.json { serde_json::to_string(value)? } else { text(value) };
+        let text = if self.json { crate::json::to_string(value)? } else { text(value) };
         writeln!(std::io::stdout(), "{}", text.trim_end())
     }
 }

@@ -6,6 +6,7 @@ extern crate meridian_stderr;
 mod backup;
 mod clock;
 mod common;
+mod json;
 mod ledger;
 mod measure;
 mod node;

@@ -206,6 +206,11 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
             let each = |rows: Vec<(_, _, _)>| lines.extend(rows.iter().map(|it| row(it.2)));
             client.statement_with(parse(wallet), period(after)?, Lines::default(), each).await?;
         }
+        ["references", wallet] => {
+            let wanted = Lines { with_references: true, ..Lines::default() };
+            let each = |rows: Vec<(_, _, _)>| lines.extend(rows.into_iter().map(|it| it.1));
+            client.statement_with(parse(wallet), Period::all(), wanted, each).await?;
+        }
         ["journal", ref after @ ..] => {
             let each = |rows: Vec<(_, _)>| lines.extend(rows.iter().map(|it| row(it.1)));
             client.journal_with_cursors(period(after)?, each).await?;

@@ -7,15 +7,14 @@ use meridian_model::{
 };
 use serde::Serialize;
 
-use super::json::{Exact, Id, exact};
+use super::json::Id;
 use super::times::date;
 
-type Changes = Vec<(Exact<WalletId>, Exact<i64>)>;
+type Changes = Vec<(WalletId, i64)>;
 
 /// With its legs as a trace has them.
 #[derive(Serialize)]
 pub struct Content<'a> {
-    #[serde(serialize_with = "exact")]
     owner: WalletId,
     id: Id,
     /// What it posts if it is confirmed.
@@ -52,7 +51,7 @@ struct Details {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     privileged: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
-    overdraft: Option<Exact<i64>>,
+    overdraft: Option<i64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     status: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -64,7 +63,7 @@ impl<'a> From<&'a Transfer> for Content<'a> {
         Self {
             owner: transfer.identity.owner,
             id: Id(transfer.identity.id),
-            legs: transfer.legs.iter().map(|leg| (Exact(leg.wallet), Exact(leg.change))).collect(),
+            legs: transfer.legs.iter().map(|leg| (leg.wallet, leg.change)).collect(),
             currency: transfer.currency.as_ref().map(Currency::to_string),
             details: transfer.operation.as_deref().map(Details::from),
             reference: &transfer.reference,
@@ -82,8 +81,8 @@ impl Content<'_> {
 impl From<&Operation> for Details {
     fn from(Operation { plan, kind, deadline }: &Operation) -> Self {
         let held = |step: &Step| match step.action {
-            Action::Reserve(amount) => Some((Exact(step.wallet), Exact(amount))),
-            Action::Release(amount @ 1..) => Some((Exact(step.wallet), Exact(-amount))),
+            Action::Reserve(amount) => Some((step.wallet, amount)),
+            Action::Release(amount @ 1..) => Some((step.wallet, -amount)),
             _ => None,
         };
         let of = |operation| Self {
@@ -99,8 +98,7 @@ impl From<&Operation> for Details {
                 Self { refunds: original, privileged, ..of("transfer") }
             }
             Kind::Hold { ref legs, expiry } => {
-                let hold_legs =
-                    legs.iter().map(|it| (Exact(it.wallet), Exact(it.change))).collect();
+                let hold_legs = legs.iter().map(|it| (it.wallet, it.change)).collect();
                 let (expires_at, expires_after) = match expiry {
                     Expiry::At(timestamp) => (Some(date(timestamp)), None),
                     Expiry::After(span) => {
@@ -112,7 +110,7 @@ impl From<&Operation> for Details {
             Kind::Capture { .. } => Self { hold: original, ..of("capture") },
             Kind::Void { .. } => Self { hold: original, ..of("void") },
             Kind::Amend { amendment: Amendment::OverdraftLimit(limit), .. } => {
-                Self { overdraft: Some(Exact(limit)), ..of("terms") }
+                Self { overdraft: Some(limit), ..of("terms") }
             }
             Kind::Amend { amendment: Amendment::Status(status), .. } => {
                 Self { status: Some(status.name()), ..of("terms") }
@@ -127,7 +125,7 @@ impl fmt::Display for Content<'_> {
         match &self.details {
             Some(details) => details.write(&self.legs, f)?,
             None => (self.legs.iter())
-                .try_for_each(|(Exact(wallet), Exact(change))| write!(f, " {wallet}:{change:+}"))?,
+                .try_for_each(|(wallet, change)| write!(f, " {wallet}:{change:+}"))?,
         }
         self.currency.iter().try_for_each(|currency| write!(f, " {currency}"))?;
         // Escaped, because a payer wrote it and this is an auditor's terminal.
@@ -138,15 +136,15 @@ impl fmt::Display for Content<'_> {
 impl Details {
     fn write(&self, legs: &Changes, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, " {}{}", if self.privileged { "privileged " } else { "" }, self.operation)?;
-        for ((Exact(wallet), Exact(change)), currency) in legs.iter().zip(&self.currencies) {
+        for ((wallet, change), currency) in legs.iter().zip(&self.currencies) {
             if *change != 0 {
                 write!(f, " {wallet}:{change:+}:{currency}")?;
             }
         }
-        for (Exact(wallet), Exact(change)) in &self.held {
+        for (wallet, change) in &self.held {
             write!(f, ", held {wallet}:{change:+}")?;
         }
-        let overdraft = self.overdraft.map(|limit| limit.0.to_string());
+        let overdraft = self.overdraft.map(|limit| limit.to_string());
         let facts = [
             ("of hold", self.hold.as_deref()),
             ("refunds", self.refunds.as_deref()),

@@ -9,7 +9,7 @@ use meridian_time::Timestamp;
 use serde::Serialize;
 
 use super::content::Content;
-use super::json::{all_exact, as_text, exact, ts_and_time};
+use super::json::{as_text, ts_and_time};
 use super::times::{self, Moment, Start, date};
 use super::{Failed, Session, explain};
 
@@ -53,7 +53,7 @@ impl Feed {
         let error: Error = error.downcast()?;
         if self.session.output.json {
             let failed = Details::Error(Failed::from(&error));
-            writeln!(out, "{}", serde_json::to_string(&failed)?)?;
+            writeln!(out, "{}", crate::json::to_string(&failed)?)?;
         }
         Err(explain(error))
     }
@@ -80,7 +80,7 @@ impl Feed {
                 let details = Details::of(event);
                 if self.session.output.json {
                     let line = Line { details, ts, cursor };
-                    serde_json::to_writer(&mut *out, &line).map_err(io::Error::from)?;
+                    crate::json::write(&mut *out, &line)?;
                     out.write_all(b"\n")?;
                 } else if self.cursors {
                     writeln!(out, "{cursor}  {}  {details}", date(ts))?;
@@ -115,7 +115,6 @@ enum Details<'a> {
     Decline {
         #[serde(flatten)]
         content: Content<'a>,
-        #[serde(serialize_with = "exact")]
         wallet: WalletId,
         reason: &'static str,
         /// What the payer was told. It can be below the event's place in the feed.
@@ -123,13 +122,10 @@ enum Details<'a> {
         declined_time: String,
     },
     Open {
-        #[serde(serialize_with = "all_exact")]
         wallets: &'a [WalletId],
         #[serde(serialize_with = "as_text")]
         currency: Currency,
-        #[serde(serialize_with = "exact")]
         balance: i64,
-        #[serde(serialize_with = "exact")]
         overdraft: i64,
     },
     Complete,

@@ -16,7 +16,7 @@ use meridian_model::{Commit, Leg, Position, ReadAt, WalletId, WalletPosting};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
-use super::json::{Exact, Id, exact, ts_and_time};
+use super::json::{Id, ts_and_time};
 use super::times::date;
 
 /// They take 32 MiB.
@@ -30,13 +30,12 @@ pub struct List(Vec<HalfApplied>);
 struct HalfApplied {
     #[serde(flatten, serialize_with = "ts_and_time")]
     ts: Timestamp,
-    #[serde(serialize_with = "exact")]
     owner: WalletId,
     id: Id,
     /// Legs that are in the journal and were not posted.
-    missing: Vec<(Exact<WalletId>, Exact<i64>)>,
+    missing: Vec<(WalletId, i64)>,
     /// Legs that were posted and are not in the journal.
-    unrecorded: Vec<(Exact<WalletId>, Exact<i64>)>,
+    unrecorded: Vec<(WalletId, i64)>,
 }
 
 /// Shows each leg of the journal with 1, and each posting with -1. `bar` counts them.
@@ -96,7 +95,7 @@ pub async fn find(
     let named = counts.into_iter().map(|(Position { timestamp, identity }, legs)| {
         let with = |sign| {
             let legs = legs.iter().filter(|(_, count)| count.signum() == sign);
-            legs.map(|(&(wallet, change), _)| (Exact(wallet), Exact(change))).collect()
+            legs.map(|(&(wallet, change), _)| (wallet, change)).collect()
         };
         let (owner, id) = (identity.owner, Id(identity.id));
         HalfApplied { ts: timestamp, owner, id, missing: with(1), unrecorded: with(-1) }
@@ -108,7 +107,7 @@ impl List {
     /// As a backup keeps them, but for their holds and draws.
     pub fn into_records(self) -> Vec<meridian_backup::HalfApplied> {
         let legs = |legs: Vec<_>| {
-            legs.into_iter().map(|(Exact(wallet), Exact(change))| Leg { wallet, change }).collect()
+            legs.into_iter().map(|(wallet, change)| Leg { wallet, change }).collect()
         };
         let record = |HalfApplied { ts, owner, id: Id(id), missing, unrecorded }| {
             let position =
@@ -143,8 +142,7 @@ impl fmt::Display for List {
             ];
             for (what, legs) in kinds.into_iter().filter(|it| !it.1.is_empty()) {
                 write!(f, "  {what}:")?;
-                legs.iter()
-                    .try_for_each(|(wallet, change)| write!(f, " {}:{:+}", wallet.0, change.0))?;
+                legs.iter().try_for_each(|(wallet, change)| write!(f, " {wallet}:{change:+}"))?;
             }
         }
         Ok(())

@@ -1,7 +1,4 @@
-//! Values in forms that survive any JSON parser.
-//!
-//! JavaScript and jq read every number as a double, which is exact only up to 2^53. A transfer that
-//! is retried with a rounded id is another transfer, and pays again.
+//! Ids and timestamps in JSON. Both are always strings, however small.
 
 use std::fmt;
 use std::str::FromStr;
@@ -14,7 +11,6 @@ use uuid::Uuid;
 
 use super::times::date;
 
-const EXACT_MAX: u128 = (1 << 53) - 1;
 const AMBIGUOUS: &str =
     "32 digits may be a UUID: write a UUID with its hyphens, and a number with a 0 in front";
 
@@ -52,42 +48,14 @@ impl Serialize for Id {
     }
 }
 
-/// A wallet's number or an amount: a JSON number if a double holds it exactly, or else a string.
-#[derive(Clone, Copy, Debug)]
-pub struct Exact<T>(pub T);
-
-impl<T: Copy + Into<i128>> Serialize for Exact<T> {
-    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        let value: i128 = self.0.into();
-        if value.unsigned_abs() <= EXACT_MAX {
-            out.serialize_i64(value as i64)
-        } else {
-            out.collect_str(&value)
-        }
-    }
-}
-
-/// [`Exact`], for `serialize_with`.
-pub fn exact<T: Copy + Into<i128>, S: Serializer>(value: &T, out: S) -> Result<S::Ok, S::Error> {
-    Exact(*value).serialize(out)
-}
-
 pub fn as_text<S: Serializer>(value: &impl fmt::Display, out: S) -> Result<S::Ok, S::Error> {
     out.collect_str(value)
 }
 
-pub fn all_exact<T: Copy + Into<i128>, S: Serializer>(
-    values: &[T],
-    out: S,
-) -> Result<S::Ok, S::Error> {
-    out.collect_seq(values.iter().copied().map(Exact))
-}
-
-/// For a flattened field: `ts` in nanoseconds, which a double rounds, and the same instant as
-/// `time`, a date that `--at` takes back exactly.
+/// For a flattened field: `ts` in nanoseconds, and the same instant as `time`, a date.
 pub fn ts_and_time<S: Serializer>(ts: &Timestamp, out: S) -> Result<S::Ok, S::Error> {
     let mut fields = out.serialize_map(Some(2))?;
-    fields.serialize_entry("ts", ts)?;
+    fields.serialize_entry("ts", &format_args!("{}", ts.as_nanos()))?;
     fields.serialize_entry("time", &date(*ts))?;
     fields.end()
 }
@@ -112,14 +80,5 @@ mod tests {
             let printed = Id(id).to_string();
             assert_eq!((printed.parse(), printed.parse()), (Ok(Id(id)), Ok(id)));
         }
-    }
-
-    #[test]
-    fn only_what_a_double_holds_is_a_number() {
-        let edge = (1i64 << 53) - 1;
-        let text = serde_json::to_string(&[edge, -edge, edge + 1, -edge - 1].map(Exact)).unwrap();
-        let expected =
-            r#"[9007199254740991,-9007199254740991,"9007199254740992","-9007199254740992"]"#;
-        assert_eq!(text, expected);
     }
 }

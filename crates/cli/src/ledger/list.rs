@@ -16,7 +16,7 @@ use serde::Serialize;
 
 use super::content::Content;
 use super::half_applied;
-use super::json::{Id, as_text, exact, ts_and_time};
+use super::json::{Id, as_text, ts_and_time};
 use super::reconcile::{Reconciliation, reconcile};
 use super::times::{self, Moment, Start, date, period_after, read_at};
 use super::{Failed, Session, explain, progress};
@@ -270,7 +270,7 @@ impl Listing {
             (true, 1) => write!(self.out, "{{\"{}\":[", self.what)?,
             (true, _) => self.out.write_all(b",")?,
         }
-        Ok(serde_json::to_writer(&mut self.out, row)?)
+        crate::json::write(&mut self.out, row)
     }
 
     /// The fields of `ending` follow the list.
@@ -281,8 +281,8 @@ impl Listing {
         self.bar.finish_and_clear();
         if self.json {
             let object = match &ending {
-                Ok(ending) => serde_json::to_string(ending)?,
-                Err(error) => serde_json::to_string(&Failed::from(error))?,
+                Ok(ending) => crate::json::to_string(ending)?,
+                Err(error) => crate::json::to_string(&Failed::from(error))?,
             };
             if self.rows == 0 {
                 write!(self.out, "{{\"{}\":[", self.what)?;
@@ -338,12 +338,9 @@ impl fmt::Display for Entry<'_> {
 struct Posting {
     #[serde(flatten, serialize_with = "ts_and_time")]
     ts: Timestamp,
-    #[serde(serialize_with = "exact")]
     owner: WalletId,
     id: Id,
-    #[serde(serialize_with = "exact")]
     change: i64,
-    #[serde(serialize_with = "exact")]
     balance: i64,
     #[serde(skip_serializing_if = "String::is_empty")]
     reference: String,
@@ -374,10 +371,8 @@ impl fmt::Display for Posting {
 
 #[derive(Serialize)]
 struct BalanceRow {
-    #[serde(serialize_with = "exact")]
     wallet: WalletId,
     currency: String,
-    #[serde(serialize_with = "exact")]
     balance: i64,
 }
 
@@ -401,7 +396,6 @@ struct Totals {
     fingerprint: String,
     /// These two are over all currencies, as in a history's audit line.
     wallets: u64,
-    #[serde(serialize_with = "exact")]
     total: i128,
     currencies: Vec<CurrencyTotal>,
 }
@@ -424,9 +418,7 @@ struct Compared {
 struct CurrencyTotal {
     currency: String,
     wallets: u64,
-    #[serde(serialize_with = "exact")]
     total: i128,
-    #[serde(serialize_with = "exact")]
     opened_with: i128,
 }
 

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::Session;
 use super::content::Content;
-use super::json::{Id, all_exact, ts_and_time};
+use super::json::{Id, ts_and_time};
 use super::times::{self, Moment, date, read_at};
 use super::write::Decided;
 use crate::common::table;
@@ -120,11 +120,8 @@ impl Balance {
         struct Report<'a> {
             #[serde(flatten, serialize_with = "ts_and_time")]
             ts: Timestamp,
-            #[serde(serialize_with = "all_exact")]
             wallets: &'a [WalletId],
-            #[serde(serialize_with = "all_exact")]
             balances: &'a [i64],
-            #[serde(serialize_with = "all_exact")]
             held: &'a [i64],
         }
         let (client, _) = self.session.connect(Role::Auditor)?;
@@ -161,13 +158,9 @@ impl Balance {
         struct Report<'a> {
             #[serde(flatten, serialize_with = "ts_and_time")]
             ts: Timestamp,
-            #[serde(serialize_with = "all_exact")]
             wallets: &'a [WalletId],
-            #[serde(serialize_with = "all_exact")]
             settled: &'a [i64],
-            #[serde(serialize_with = "all_exact")]
             debits_in_doubt: &'a [u64],
-            #[serde(serialize_with = "all_exact")]
             credits_in_doubt: &'a [u64],
         }
         let SettledBalances { timestamp: ts, balances } = snapshot;

@@ -12,8 +12,6 @@ use meridian_client::{Audit, Client, Error, Period};
 use meridian_model::{Commit, ReadAt, WalletBalance, WalletId};
 use serde::Serialize;
 
-use super::json::exact;
-
 /// They take 16 MiB.
 const SUMS: usize = 1 << 20;
 /// The wallets that share so many of the sums are looked at one by one.
@@ -29,10 +27,8 @@ pub struct Reconciliation {
 
 #[derive(Serialize)]
 struct Mismatch {
-    #[serde(serialize_with = "exact")]
     wallet: WalletId,
     /// How much more it holds than the journal gives it.
-    #[serde(serialize_with = "exact")]
     excess: i128,
 }
 

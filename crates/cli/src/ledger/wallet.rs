@@ -8,7 +8,7 @@ use meridian_time::Timestamp;
 use serde::Serialize;
 
 use super::Session;
-use super::json::{Exact, Id, ts_and_time};
+use super::json::{Id, ts_and_time};
 use super::list::Listing;
 use super::times::{self, Moment, date, read_at};
 use super::write::Write;
@@ -113,30 +113,30 @@ struct Show {
 
 #[derive(Serialize)]
 struct WalletRow {
-    wallet: Exact<WalletId>,
+    wallet: WalletId,
     currency: String,
-    balance: Exact<i64>,
-    held: Exact<i64>,
-    overdraft: Exact<i64>,
+    balance: i64,
+    held: i64,
+    overdraft: i64,
     status: &'static str,
 }
 
 impl WalletRow {
     fn new((wallet, state): (WalletId, WalletState)) -> Self {
         Self {
-            wallet: Exact(wallet),
+            wallet,
             currency: state.currency.to_string(),
-            balance: Exact(state.posted),
-            held: Exact(state.held),
-            overdraft: Exact(state.overdraft_limit),
+            balance: state.posted,
+            held: state.held,
+            overdraft: state.overdraft_limit,
             status: state.status.name(),
         }
     }
 
     fn cells(&self) -> [String; 6] {
         let [balance, held, overdraft] =
-            [self.balance, self.held, self.overdraft].map(|amount| amount.0.to_string());
-        let wallet = self.wallet.0.to_string();
+            [self.balance, self.held, self.overdraft].map(|amount| amount.to_string());
+        let wallet = self.wallet.to_string();
         [wallet, self.currency.clone(), balance, held, overdraft, self.status.into()]
     }
 }
@@ -186,22 +186,22 @@ struct Holds {
 
 #[derive(Serialize)]
 struct HoldRow {
-    owner: Exact<WalletId>,
+    owner: WalletId,
     id: Id,
-    amount: Exact<i64>,
+    amount: i64,
     expires_at: String,
 }
 
 impl From<OpenHold> for HoldRow {
     fn from(OpenHold { hold, amount, expiry }: OpenHold) -> Self {
-        let (owner, id) = (Exact(hold.owner), Id(hold.id));
-        Self { owner, id, amount: Exact(amount), expires_at: date(expiry) }
+        let (owner, id) = (hold.owner, Id(hold.id));
+        Self { owner, id, amount, expires_at: date(expiry) }
     }
 }
 
 impl fmt::Display for HoldRow {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { owner: Exact(owner), id, amount: Exact(amount), expires_at } = self;
+        let Self { owner, id, amount, expires_at } = self;
         write!(f, "{expires_at}  {amount:>14}  {owner}:{id}")
     }
 }

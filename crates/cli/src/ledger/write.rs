@@ -7,7 +7,7 @@ use meridian_time::Timestamp;
 use serde::Serialize;
 
 use super::Session;
-use super::json::{Exact, Id, exact, ts_and_time};
+use super::json::{Id, ts_and_time};
 use super::times::{Moment, date};
 
 #[derive(clap::Args)]
@@ -30,7 +30,6 @@ pub struct Write {
 
 #[derive(Serialize)]
 struct Report {
-    #[serde(serialize_with = "exact")]
     owner: WalletId,
     id: Id,
     #[serde(flatten)]
@@ -114,7 +113,7 @@ pub struct Decided {
     #[serde(flatten, serialize_with = "ts_and_time")]
     ts: Timestamp,
     #[serde(skip_serializing_if = "Option::is_none")]
-    declined_wallet: Option<Exact<WalletId>>,
+    declined_wallet: Option<WalletId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'static str>,
 }
@@ -123,7 +122,7 @@ impl From<Outcome> for Decided {
     fn from(outcome: Outcome) -> Self {
         let (name, declined_wallet) = match outcome.verdict {
             Verdict::Confirmed => ("confirmed", None),
-            Verdict::Declined { wallet } => ("declined", Some(Exact(wallet))),
+            Verdict::Declined { wallet } => ("declined", Some(wallet)),
         };
         let reason = outcome.reason.map(Reason::name);
         Self { outcome: name, ts: outcome.timestamp, declined_wallet, reason }

@@ -18,7 +18,7 @@ use meridian_model::{
 use meridian_time::{Span, Timestamp};
 
 use crate::half_applied::{start_with_groups_apart, write_off};
-use crate::harness::{BINARY, Cluster, Ran, assert_sound, eventually, meridian, transfer};
+use crate::harness::{BINARY, Cluster, Ran, assert_sound, eventually, meridian, nanos, transfer};
 
 /// All that a cluster says of the time up to one timestamp, in a form that no layout changes.
 #[derive(PartialEq)]
@@ -60,7 +60,7 @@ fn past(client: &Client, at: Timestamp) -> Past {
 }
 
 pub fn ts(ran: Ran) -> Timestamp {
-    Timestamp::from_nanos(ran.json()["ts"].as_i64().unwrap())
+    Timestamp::from_nanos(nanos(&ran.json()["ts"]))
 }
 
 fn back_up(cluster: &Cluster, place: &Path) -> Timestamp {
@@ -115,7 +115,7 @@ impl Follower {
     fn wait_for(&self, at: Timestamp) {
         let covers = |line: &str| {
             serde_json::from_str(line)
-                .is_ok_and(|it: serde_json::Value| it["ts"].as_i64() >= Some(at.as_nanos()))
+                .is_ok_and(|it: serde_json::Value| nanos(&it["ts"]) >= at.as_nanos())
         };
         eventually("the backup got there", || {
             fs::read_to_string(&self.1).unwrap().lines().any(covers)
@@ -519,6 +519,37 @@ fn each_host_restores_its_own_node_and_a_lost_disk_is_then_refilled() {
     assert_sound(new.load(1));
     new.run(&format!("backup --to {from}")).fails(1, "a place of its own");
     old.run(&format!("restore --from {from} --name node0")).fails(2, "init --from");
+}
+
+#[test]
+fn a_host_refuses_the_times_that_a_local_restore_refuses_unless_the_series_is_typed() {
+    let (old, place) = (Cluster::start(), tempfile::tempdir().unwrap());
+    old.open(2, 100);
+    let early = back_up(&old, place.path());
+    old.pay(1, &[(1, -7), (2, 7)]);
+    let (at, from) = (back_up(&old, place.path()), place.path().display());
+    let status = meridian(&format!("backup status --from {from} --json")).json();
+    let series = status["series"][0]["name"].as_str().unwrap();
+    let new = tempfile::tempdir().unwrap();
+    let dir = new.path().display();
+    let hosts =
+        (0..3).map(|it| format!("node 127.0.0.1 machine=n{it}\nmaster 127.0.0.1 machine=m{it}\n"));
+    fs::write(new.path().join("hosts"), hosts.collect::<String>()).unwrap();
+    meridian(&format!("init --dir {dir} --hosts {dir}/hosts --from {from} --restores never"))
+        .succeeds();
+
+    let host = format!("restore --from {from} --cluster {dir}/cluster.toml --name node0");
+    for (note, why) in
+        [(format!("{early}.end"), "may mix two histories"), (format!("{at}.since"), "is missing")]
+    {
+        let note = place.path().join(series).join(note);
+        File::create(&note).unwrap();
+        run_restore(place.path(), &new.path().join("local"), "").fails(1, why);
+        meridian(&host).fails(1, why);
+        fs::remove_file(note).unwrap();
+    }
+    File::create(place.path().join(series).join(format!("{early}.end"))).unwrap();
+    assert_eq!(ts(meridian(&format!("{host} --series {series} --json"))), at);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, nanos};
 
 /// What a command that exits with 1 prints.
 fn failing(cluster: &Cluster, line: &str) -> Value {
@@ -12,27 +12,65 @@ fn failing(cluster: &Cluster, line: &str) -> Value {
 }
 
 #[test]
+fn no_command_prints_a_number_that_a_double_would_round() {
+    fn check(value: &serde_json::Value) {
+        match value {
+            serde_json::Value::Array(all) => all.iter().for_each(check),
+            serde_json::Value::Object(all) => all.values().for_each(check),
+            _ => assert!(value.as_f64().is_none_or(|it| it.abs() < 2f64.powi(53)), "{value}"),
+        }
+    }
+    let (cluster, place) = (Cluster::start(), tempfile::tempdir().unwrap());
+    let (wide, place) = (u64::MAX, place.path().display());
+    for line in [
+        format!("open 1 2 {wide} --balance {}", 1u64 << 60),
+        format!("transfer --id 1 1:-5 {wide}:5"),
+        format!("transfer --id 2 1:-{0} 2:{0}", 1u64 << 61),
+        format!("hold --id 3 --expires 1h {wide}:-5 2:5"),
+        format!("wallet holds {wide}"),
+        format!("wallet show {wide}"),
+        format!("statement {wide}"),
+        format!("balance {wide} --settled"),
+        format!("backup --to {place}"),
+        format!("backup status --from {place}"),
+        format!("backup verify --from {place}"),
+        "now".into(),
+        "clock".into(),
+        "status".into(),
+        "lookup --owner 1 --id 2".into(),
+        "lookup --owner 1 --id 9".into(),
+        "journal".into(),
+        "audit --balances".into(),
+        "feed --until now".into(),
+    ] {
+        let said = String::from_utf8(cluster.run(&format!("{line} --json")).0.stdout).unwrap();
+        assert!(!said.is_empty() && !said.contains("\"invalid\""), "{line}: {said}");
+        said.lines().for_each(|it| check(&serde_json::from_str(it).unwrap()));
+    }
+}
+
+#[test]
 fn a_transfer_can_be_followed_through_every_command() {
     let mut cluster = Cluster::start();
     let run = |line: &str| cluster.run(&format!("{line} --json --timeout 2m")).json();
     assert_eq!(run("open 1-9 20 --balance 100")["created"], 10);
     let paid = run("transfer --id 7 20:30 1:-30 --reference rent");
-    let (ts, time) = (paid["ts"].as_i64().unwrap(), paid["time"].as_str().unwrap());
+    let (ts, time) = (nanos(&paid["ts"]), paid["time"].as_str().unwrap());
     assert_eq!(
         paid,
-        json!({"owner": 1, "id": "7", "outcome": "confirmed", "ts": ts, "time": time})
+        json!({"owner": 1, "id": "7", "outcome": "confirmed", "ts": ts.to_string(), "time": time})
     );
     assert_eq!(run("transfer --id 7 1:-30 20:30 --reference rent"), paid);
 
-    assert!(run("now")["earliest"].as_i64().unwrap() > ts);
+    assert!(nanos(&run("now")["earliest"]) > ts);
     assert_eq!(run("lookup --owner 1 --id 7")["legs"], json!([[1, -30], [20, 30]]));
     let missing = run("lookup --owner 20 --id 7");
-    assert!(missing["outcome"] == "nothing" && missing["ts"].as_i64().unwrap() > ts, "{missing}");
+    assert!(missing["outcome"] == "nothing" && nanos(&missing["ts"]) > ts, "{missing}");
     assert_eq!(run("balance 20 1")["balances"], json!([130, 70]));
     assert_eq!(run(&format!("balance 20 1 --at {}", ts - 1))["balances"], json!([100, 100]));
     let cursor = &run("journal")["commits"][0]["cursor"];
     let posting = json!({
-        "ts": ts, "time": time, "owner": 1, "id": "7", "change": 30, "balance": 130, "cursor": cursor
+        "ts": ts.to_string(), "time": time, "owner": 1, "id": "7", "change": 30, "balance": 130, "cursor": cursor
     });
     assert_eq!(run("statement 20")["postings"], json!([posting]));
     assert_eq!(run(&format!("journal --until {ts}"))["commits"][0]["reference"], "rent");

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, eventually, meridian, small};
+use crate::harness::{Cluster, eventually, meridian, nanos, small};
 
 fn clock_only() -> Cluster {
     let mut cluster = Cluster::create(&small());
@@ -55,7 +55,7 @@ fn killing_the_references_never_moves_time_back() {
     await_doubts(&cluster, ["lost-reference"; 5]);
     references.iter().for_each(|name| cluster.fleet.start(name).unwrap());
     await_doubts(&cluster, [""; 5]);
-    assert!(now(&cluster)["earliest"].as_i64() > before["latest"].as_i64());
+    assert!(nanos(&now(&cluster)["earliest"]) > nanos(&before["latest"]));
     let log = std::fs::read_to_string(cluster.fleet.log_path("master0")).unwrap();
     assert!(!log.contains("found wrong"), "the master saw the reference move: {log}");
 }

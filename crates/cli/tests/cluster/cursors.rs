@@ -113,9 +113,9 @@ fn a_statement_pages_from_its_newest_line_with_the_references_of_other_groups() 
         after = format!("--after {}", page.last().unwrap()["cursor"].as_str().unwrap());
     }
     assert!(rows(&format!("--newest 700 {after}")).is_empty());
-    let since = all[1_000]["ts"].as_i64();
-    all.retain(|it| it["ts"].as_i64() > since);
-    assert_eq!(rows(&format!("--newest 2000 --after {}", since.unwrap())), all);
+    let since = nanos(&all[1_000]["ts"]);
+    all.retain(|it| nanos(&it["ts"]) > since);
+    assert_eq!(rows(&format!("--newest 2000 --after {since}")), all);
     cluster.run("statement 1 --newest 0").fails(2, "--newest");
 }
 

@@ -37,11 +37,11 @@ fn the_command_prints_each_event_and_resumes_after_any_in_its_own_partition() {
     assert!(all.iter().all(|it| it["currency"] == "EUR"));
     assert_eq!(
         json!([commit["kind"], commit["ts"], commit["legs"]]),
-        json!(["commit", paid.timestamp, [[1, -7], [2, 7]]])
+        json!(["commit", paid.timestamp.to_string(), [[1, -7], [2, 7]]])
     );
     assert_eq!(
         json!([decline["kind"], decline["declined_ts"], decline["wallet"]]),
-        json!(["decline", declined.timestamp, 1])
+        json!(["decline", declined.timestamp.to_string(), 1])
     );
     let cursor = |event: &Value| event["cursor"].as_str().unwrap().to_owned();
     for (at, event) in all.iter().enumerate() {

@@ -39,8 +39,8 @@ fn an_audit_names_each_half_applied_transfer_although_the_money_adds_up() {
         Vec::from_iter(named.map(|it| json!([it["ts"], it["owner"], it["id"], it["missing"]])))
     };
     let due = [
-        json!([credit.timestamp, alice, "2", [[bob, 9]]]),
-        json!([debit.timestamp, carol, "3", [[bob, -9]]]),
+        json!([credit.timestamp.to_string(), alice, "2", [[bob, 9]]]),
+        json!([debit.timestamp.to_string(), carol, "3", [[bob, -9]]]),
     ];
     assert_eq!(named("audit --transfers --json"), due);
     assert_eq!(named(&format!("audit --transfers --json --after {}", credit.timestamp)), due[1..]);

@@ -116,6 +116,11 @@ pub fn transfer(id: u128, legs: &[(WalletId, i64)]) -> Transfer {
     Transfer::new(id, None, legs, None, "".into()).unwrap()
 }
 
+/// A timestamp in a command's JSON, which must be a string.
+pub fn nanos(printed: &serde_json::Value) -> i64 {
+    printed.as_str().unwrap_or_else(|| panic!("{printed} is no string")).parse().unwrap()
+}
+
 pub fn assert_sound(traffic: Traffic) {
     traffic.finish().unwrap().verdict().unwrap();
 }

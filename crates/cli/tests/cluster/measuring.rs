@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, meridian};
+use crate::harness::{Cluster, meridian, nanos};
 
 /// Long enough that a busy machine misses nothing.
 const BENCH: &str = "bench --deadline 120 --json";
@@ -100,7 +100,7 @@ fn unary_callers_keep_a_schedule_or_a_closed_loop_and_outlive_their_node() {
 fn run_in_two_parts(cluster: &Cluster, load: &str) -> impl Fn(u32, &'static str) -> String {
     let load = format!("{BENCH} {load}");
     cluster.run(&format!("{load} --open-only")).succeeds();
-    let start_at = cluster.run("now --json").json()["latest"].as_i64().unwrap() + 8_000_000_000;
+    let start_at = nanos(&cluster.run("now --json").json()["latest"]) + 8_000_000_000;
     let file = |part, kind| cluster.folder().join(format!("{part}.{kind}")).display().to_string();
     std::thread::scope(|scope| {
         for part in 0..2 {

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tonic::Code;
 
 use crate::access::call;
-use crate::harness::{Cluster, assert_sound, eventually};
+use crate::harness::{Cluster, assert_sound, eventually, nanos};
 use crate::tokens::{add, run_with};
 
 const APPLY: &str = "/meridian.v1.Ledger/Apply";
@@ -84,7 +84,7 @@ fn past_snapshots_show_past_holds_and_terms() {
     let cluster = Cluster::start();
     cluster.open(9, 100);
     let placed = cluster.run("hold --id 1 --expires 300ms 1:-60 2:60 --json").json();
-    let (at, expiry) = (&placed["ts"], placed["expires_at"].as_str().unwrap());
+    let (at, expiry) = (nanos(&placed["ts"]), placed["expires_at"].as_str().unwrap());
     cluster.run("wallet set 1 --overdraft 7").succeeds();
     eventually("the hold expires", || cluster.run("balance 1 --json").json()["held"] == json!([0]));
     assert_eq!(

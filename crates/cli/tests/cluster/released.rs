@@ -10,7 +10,7 @@ use meridian_fleet::{Fleet, Goal, Lifetime, Ports};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::harness::{BINARY, Ran, eventually, meridian};
+use crate::harness::{BINARY, Ran, eventually, meridian, nanos};
 
 /// A local cluster that was killed under load, moved to free ports.
 struct Released {
@@ -69,28 +69,28 @@ impl Released {
         assert_eq!(outcomes.lines().count(), 12);
         for (transfer, outcome) in transfers.lines().zip(outcomes.lines()) {
             let retried = self.ask(&format!("transfer {transfer}"));
-            assert_includes(&retried, &serde_json::from_str(outcome).unwrap());
+            assert_includes(&retried, &recorded(outcome));
         }
         for round in 1..=3 {
-            let then: Value =
-                serde_json::from_str(&self.answer(&format!("audit-{round}.json"))).unwrap();
-            let now = self.ask(&format!("audit --balances --at {}", then["ts"]));
+            let then = recorded(&self.answer(&format!("audit-{round}.json")));
+            let now = self.ask(&format!("audit --balances --at {}", nanos(&then["ts"])));
             assert_eq!(balances(&then).len(), 507);
             assert_eq!(balances(&now), balances(&then));
         }
         for (name, command) in [("journal.json", "journal"), ("statement.json", "statement 1003")] {
-            let then: Value = serde_json::from_str(&self.answer(name)).unwrap();
-            assert_includes(&self.ask(&format!("{command} --until {}", then["ts"])), &then);
+            let then = recorded(&self.answer(name));
+            assert_includes(&self.ask(&format!("{command} --until {}", nanos(&then["ts"]))), &then);
             let key = if command == "journal" { "commits" } else { "postings" };
             if let Some(cursor) = then[key][0]["cursor"].as_str() {
-                let rest = self.ask(&format!("{command} --until {} --after {cursor}", then["ts"]));
+                let rest =
+                    self.ask(&format!("{command} --until {} --after {cursor}", nanos(&then["ts"])));
                 assert_includes(&rest[key], &then[key].as_array().unwrap()[1..].into());
             }
         }
         let events = crate::feed::lines(self.run("feed --until now --timeout 120s --json"));
-        for outcome in outcomes.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()) {
+        for outcome in outcomes.lines().map(recorded) {
             let is_its = |it: &&Value| it["id"] == outcome["id"] && it["ts"] == outcome["ts"];
-            let due = usize::from(outcome["ts"].is_number());
+            let due = usize::from(outcome["ts"].is_string());
             assert_eq!(events.iter().filter(is_its).count(), due, "{outcome}");
         }
         // The transfers that were under way at the kill have ended whole too.
@@ -212,4 +212,19 @@ fn a_cluster_of_format_26_opens_whole_with_its_archive_and_each_replica_gets_its
         let retried = released.ask(&format!("transfer --id {id} 1005:-1 1003:1"));
         assert_includes(&retried, &serde_json::from_str(outcome).unwrap());
     }
+}
+
+/// What an earlier release printed, with its timestamps as strings.
+fn recorded(text: &str) -> Value {
+    fn quote(value: &mut Value) {
+        match value {
+            Value::Number(it) if it.as_u64() >= Some(1 << 53) => *value = it.to_string().into(),
+            Value::Array(all) => all.iter_mut().for_each(quote),
+            Value::Object(all) => all.values_mut().for_each(quote),
+            _ => {}
+        }
+    }
+    let mut value = serde_json::from_str(text).unwrap();
+    quote(&mut value);
+    value
 }

@@ -7,7 +7,7 @@ use meridian_cluster::{Address, LocalLayout};
 use meridian_fleet::Ports;
 
 use crate::chrony::Chronyds;
-use crate::harness::{Cluster, assert_sound, eventually, small};
+use crate::harness::{Cluster, assert_sound, eventually, nanos, small};
 
 fn serving(cluster: &Cluster) -> usize {
     let status = cluster.run("status --json").0.stdout;
@@ -96,7 +96,7 @@ fn a_running_cluster_moves_from_the_simulated_reference_to_real_servers() {
     });
     switch_to(&mut cluster, &servers);
     let first = cluster.run("now --json --timeout 2m").json();
-    assert!(first["latest"].as_i64() > last["earliest"].as_i64(), "{last}, and then {first}");
+    assert!(nanos(&first["latest"]) > nanos(&last["earliest"]), "{last}, and then {first}");
     assert_sound(traffic);
 }
 
