@@ -65,3 +65,13 @@ tests:
       - expr: count by (alertname) (count_over_time(ALERTS{severity="page", alertstate="firing"}[5m]))
         eval_time: 5m
         exp_samples: [{ labels: '{alertname="MeridianLedgerRuleBroken"}', value: 1 }]
+
+  - name: the backup stands still, and one node watches it
+    interval: 15s
+    input_series:
+      - { series: 'meridian_backup_age_seconds{job="meridian", instance="a"}', values: 2+15x20 }
+      - { series: 'meridian_backup_age_seconds{job="meridian", instance="b"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{severity="page", alertstate="firing"}[5m]))
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="MeridianBackupBehind"}', value: 1 }]

@@ -305,6 +305,17 @@ groups:
           summary: "{{ $value }} nodes cannot take a peer's cluster file, or the one on their host."
           action: "Their logs say why. See 'The cluster files have parted' in the runbook."
 
+      - alert: MeridianBackupBehind
+        # Only nodes that are given --show-backup know the age.
+        expr: >
+          min(meridian_backup_age_seconds >= 0) > 30
+          unless on () ALERTS{kind=~"ledger|stop"}
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The backup is {{ $value | humanizeDuration }} behind. A loss of the cluster would lose that much."
+          action: "Run `meridian backup status`, and read the log of `meridian backup --follow`."
+
       - alert: MeridianLinkCut
         expr: meridian_links_cut > 0
         for: 1m

@@ -16,4 +16,4 @@ Once today's `backup` had begun a new series, `verify` passed too.
 
 **What is left.** No stored audit shows the join if the group lost only declines, which the fingerprint lacks, or if the `backup --follow` of 0.3.0 was stopped within a minute of the loss. Those times are restored with what was lost.
 In one run the group is put back at noon, and that writer goes on until one. In another it is put back just after one, to the same disks. If it was idle in between, the objects and the cluster's answers are the same, and in the second the series is right.
-The test is `known_bug_a_series_that_release_0_3_0_mixed_is_restored_if_no_audit_shows_it`.
+Such a series is now [compared with the cluster](../backup-lag.md), and refused from its first difference.

@@ -47,7 +47,7 @@ impl Catalog {
                 tombstones.push(id);
             }
         }
-        // Release 0.3.0 adds segments, and leaves the head as it is. The ledger's time may have leapt since, and
+        // Segments may reach beyond the head, if their writer was killed or kept none. The ledger's time may have leapt since, and
         // a copy of the backup has new times in the store. Either errs only upwards, so the earlier counts.
         let newest = all.values().filter_map(Series::newest).max().unwrap_or_default();
         let by_head = head.as_ref().map(|it| it.written + (newest.max(it.until) - it.until));
@@ -140,7 +140,7 @@ impl Catalog {
         if self.series.is_empty() {
             return Err(no_series(id));
         }
-        self.series[0].notes.clear();
+        self.series[0].notes.retain(|it| matches!(it, Note::Compared(_)));
         self.series[0].is_named = true;
         (self.series[0].since_in_head, self.series[0].lacks_head) = (None, false);
         Ok(self)

@@ -13,8 +13,8 @@ use crate::landmarks::Landmarks;
 use crate::segment::{Header, Segment};
 use crate::{Error, HalfApplied, Record, Result, SeriesId, Source};
 
-/// With that wait, the feed's delay and one upload, this is what the loss of the whole cluster costs.
-const SEGMENT_SPAN: Span = Span::from_secs(1);
+/// With that wait, the feed's delay and one upload, this is how far the backup is behind. The aim is under 2.5 s.
+const SEGMENT_SPAN: Span = Span::from_millis(750);
 
 pub struct Cutter {
     id: SeriesId,
@@ -53,9 +53,15 @@ impl Cutter {
         })
     }
 
-    /// Whether every outcome that is dated up to `at` has been read.
+    /// Every outcome that is dated up to this time has been read.
+    fn read_until(&self) -> Option<Timestamp> {
+        let last @ Position { timestamp, .. } = self.ahead.back()?.position;
+        let is_midway = last < Position::end_of(timestamp);
+        Some(timestamp - BACKDATED_MAX - Span::from_nanos(is_midway.into()))
+    }
+
     pub fn has_read(&self, at: Timestamp) -> bool {
-        self.ahead.back().is_some_and(|it| it.position >= Position::end_of(at + BACKDATED_MAX))
+        self.read_until() >= Some(at)
     }
 
     pub fn needs_more(&self) -> bool {
@@ -70,12 +76,15 @@ impl Cutter {
     }
 
     /// Returns whether it stopped because the segment is full, or has reached `until`.
+    /// It always stops between two timestamps, so the segment may then be cut.
     pub fn take(&mut self, until: Option<Timestamp>, bytes_max: usize) -> Result<bool> {
         let has_all = |it: &Self| it.is_complete && Some(it.open.header.end.until) == until;
         while let Some(next) = self.ahead.front().filter(|_| !has_all(self)) {
             let &Event { position: Position { timestamp, .. }, history, ref kind } = next;
-            let (at, end) = (timestamp.min(until.unwrap_or(timestamp)), self.open.header.end.until);
-            if !self.has_read(at) {
+            let end = self.open.header.end.until;
+            // With no goal it goes as far as it can, even if no event has that time.
+            let at = timestamp.min(until.or(self.read_until()).expect("something has been read"));
+            if !self.has_read(at) || until.is_none() && at < timestamp && at <= end {
                 break;
             }
             if at < end || at == end && self.is_complete && *kind != Kind::Complete {
@@ -111,8 +120,15 @@ impl Cutter {
     }
 
     pub fn is_due(&self) -> bool {
-        self.is_complete
-            && self.open.header.end.until - self.open.header.start.until >= SEGMENT_SPAN
+        self.span() >= SEGMENT_SPAN
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.span() == Span::ZERO
+    }
+
+    fn span(&self) -> Span {
+        self.open.header.end.until - self.open.header.start.until
     }
 
     pub fn cut(&mut self) -> Segment {

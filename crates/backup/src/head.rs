@@ -25,13 +25,17 @@ pub struct Head {
     pub until: Timestamp,
     /// By its writer's host.
     pub written: Timestamp,
-    /// Release 0.3.0 may begin other series at any time.
     pub noted: Vec<Noted>,
     /// For the next writer. Only this part is encrypted, since `backup status` needs no key.
     state: Vec<u8>,
 }
 
 impl Repository {
+    /// The newest time that a writer has reported. It takes one small read, however large the backup is.
+    pub async fn reported_end(&self, cluster: &str) -> Result<Option<Timestamp>> {
+        Ok(self.head().await?.filter(|it| it.series.cluster == cluster).map(|it| it.until))
+    }
+
     /// None if it is absent or damaged.
     pub(crate) async fn head(&self) -> Result<Option<Head>> {
         let mut object = match self.objects.get(NAME.into()).await {

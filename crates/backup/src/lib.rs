@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! <cluster>-<began>/<after>-<until>.segment     the events above `after`, up to `until`
-//! <cluster>-<began>/<segment's name>.late       its late declines, before format 27
+//! <cluster>-<began>/<segment's name>.late       its late declines, in backups of format 26
+//! <cluster>-<began>/<time>.compared             it is known to have one history
 //! <cluster>-<began>/<time>.since                times up to this one belong to earlier series
 //! <name>.twin                                   a second copy of late declines, or of a note that the head lacks
 //! head                                          where the backup ends
@@ -22,6 +23,7 @@
 mod archive;
 mod backlog;
 mod catalog;
+mod comparison;
 mod cutter;
 mod forks;
 mod head;
@@ -89,8 +91,8 @@ pub enum Error {
     #[error("the backup's events do not add up to the fingerprint that the cluster had at {0}")]
     Unsound(Timestamp),
     #[error(
-        "this series failed an audit, and may mix two histories after {0}; restore up to that time, \
-         or pick a series with `--series`"
+        "this series differs from the cluster, and may mix two histories after {0}; restore up to \
+         that time, or pick a series with `--series`"
     )]
     Mixed(Timestamp),
     #[error(

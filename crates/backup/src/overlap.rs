@@ -22,16 +22,16 @@ struct Steady {
 }
 
 /// A series' records in order, up to its end or the first segment that cannot be used.
-struct Records<P> {
+pub(crate) struct Records<P> {
     pieces: P,
     /// With the offsets of the records that are left, last first.
     piece: Option<Piece<Vec<usize>>>,
     /// All records up to this time came before the last that was given.
-    passed: Timestamp,
+    pub passed: Timestamp,
 }
 
 impl<P: Stream<Item = (Extent, Result<Piece<Vec<usize>>>)> + Unpin> Records<P> {
-    async fn next(&mut self) -> Result<Option<Record>> {
+    pub async fn next(&mut self) -> Result<Option<Record>> {
         loop {
             if let Some(piece) = &mut self.piece {
                 if let Some(record) = piece.index.pop().map(|offset| piece.record(offset)) {
@@ -61,7 +61,7 @@ fn labelled(record: Record, history: History) -> Record {
 }
 
 impl Repository {
-    fn records_after(
+    pub(crate) fn records_after(
         &self,
         series: &Series,
         after: Timestamp,

@@ -163,12 +163,11 @@ impl Repository {
         while let Some((_, piece)) = pieces.next().await {
             let piece = piece?;
             let empty = || Segment::after(Header { end: piece.start, ..Header::default() });
-            let Segment { header, records, embeds_late, .. } = merged.get_or_insert_with(empty);
+            let Segment { header, records, .. } = merged.get_or_insert_with(empty);
             let Piece { segment, range, end, late, .. } = joined(id, header.end, piece)?;
             let audited = segment.header.audited.filter(|it| it.at <= end.until).or(header.audited);
             *header = Header { start: header.start, end, audited, ..segment.header };
             records.extend_from_slice(&segment.records[range]);
-            *embeds_late |= segment.embeds_late;
             last_late = late;
         }
         let mut merged = merged.expect("a run is not empty");

@@ -39,17 +39,10 @@ impl Repository {
     }
 
     pub(crate) async fn write(&self, series: &SeriesId, segment: Segment) -> Result<Header> {
-        let Segment { header, mut records, late_bytes, embeds_late } = segment;
+        let Segment { header, records, has_late } = segment;
         let (extent, packed) = (Extent::of(&header), borsh::to_vec(&header).expect("it encodes"));
-        if late_bytes > 0 && !embeds_late {
-            let (name, late) =
-                (series.late_name(extent), records.split_off(records.len() - late_bytes));
-            let end = borsh::to_vec(&header.end).expect("it encodes");
-            let object = seal::seal(self.key.as_ref(), &name, [&end, &late]);
-            self.put_twice(name, object).await?;
-        }
         let name = series.segment_name(extent);
-        let seal = if late_bytes > 0 && embeds_late { seal::seal_with_late } else { seal::seal };
+        let seal = if has_late { seal::seal_with_late } else { seal::seal };
         let object = seal(self.key.as_ref(), &name, [&packed, &records]);
         self.objects.put(name, object).await.map(|()| header)
     }
@@ -57,11 +50,11 @@ impl Repository {
     pub(crate) async fn read(&self, series: &SeriesId, extent: Extent) -> Result<Segment> {
         let name = series.segment_name(extent);
         let mut object = self.objects.get(name.clone()).await?;
-        let embeds_late = seal::has_late(&object);
+        let has_late = seal::has_late(&object);
         let mut content = seal::open(self.key.as_ref(), &name, &mut object)?;
         match Header::deserialize(&mut content) {
             Ok(header) if Extent::of(&header) == extent => {
-                Ok(Segment { header, records: content.into(), late_bytes: 0, embeds_late })
+                Ok(Segment { header, records: content.into(), has_late })
             }
             _ => Err(Error::Damaged { name, why: "its header does not match its name" }),
         }
@@ -70,7 +63,7 @@ impl Repository {
     /// The same, with its late declines even if they have an object of their own.
     pub(crate) async fn read_link(&self, series: &SeriesId, link: Link) -> Result<Segment> {
         let mut segment = self.read(series, link.extent).await?;
-        if link.has_late_object && !segment.embeds_late {
+        if link.has_late_object && !segment.has_late {
             let name = series.late_name(link.extent);
             let mut object = self.get_either(&name).await?;
             let end = borsh::to_vec(&segment.header.end).expect("it encodes");

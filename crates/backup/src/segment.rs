@@ -128,10 +128,8 @@ pub struct Header {
 pub struct Segment {
     pub header: Header,
     pub records: Vec<u8>,
-    /// How many of those bytes [`Segment::append_late`] has added.
-    pub late_bytes: usize,
-    /// Whether its own object may have late declines. Release 0.3.0 cannot read one that does.
-    pub embeds_late: bool,
+    /// Whether they end in late declines.
+    pub has_late: bool,
 }
 
 impl Segment {
@@ -142,11 +140,10 @@ impl Segment {
 
     /// Nothing may be pushed afterwards.
     pub fn append_late<'a>(&mut self, declines: impl IntoIterator<Item = &'a Event>) {
-        let start = self.records.len();
         for decline in declines {
             Record::Event(decline.clone()).put(&mut self.records);
+            self.has_late = true;
         }
-        self.late_bytes = self.records.len() - start;
     }
 
     pub fn push(&mut self, record: &Record) {

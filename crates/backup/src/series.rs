@@ -78,6 +78,7 @@ impl SeriesId {
                 format!("{self}/{}-{}.shared", digits(after), digits(until))
             }
             Note::End(at) => format!("{self}/{}.end", digits(at)),
+            Note::Compared(at) => format!("{self}/{}.compared", digits(at)),
         }
     }
 }
@@ -93,6 +94,8 @@ pub(crate) enum Note {
     Shared { after: Timestamp, until: Timestamp },
     /// A writer gave the series up. After this time it may mix two histories, so only `--series` restores those.
     End(Timestamp),
+    /// Up to this time it has been compared with the cluster. Its later segments are from writers that notice any loss.
+    Compared(Timestamp),
 }
 
 impl Note {
@@ -105,6 +108,7 @@ impl Note {
                 Some(Self::Shared { after: timestamp(after)?, until: timestamp(until)? })
             }
             (at, "end") => timestamp(at).map(Self::End),
+            (at, "compared") => timestamp(at).map(Self::Compared),
             _ => None,
         }
     }
@@ -164,6 +168,11 @@ pub struct Series {
 impl Series {
     pub(crate) fn given_up_at(&self) -> Option<Timestamp> {
         self.notes.iter().find_map(|it| if let Note::End(at) = *it { Some(at) } else { None })
+    }
+
+    /// False if an earlier release began it, until `backup` has compared it with the cluster.
+    pub fn is_compared(&self) -> bool {
+        self.notes.iter().any(|it| matches!(it, Note::Compared(_)))
     }
 
     pub(crate) fn unless_mixed_at(&self, at: Timestamp) -> Result<&Self> {

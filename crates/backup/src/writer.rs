@@ -19,11 +19,11 @@ use std::time::Duration;
 use futures_util::future::{Fuse, FusedFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt};
 use meridian_model::feed::{BACKDATED_MAX, Event, History, Query};
-use meridian_model::{Format, Position, Sharding, WalletId};
+use meridian_model::{Position, Sharding, WalletId};
 use meridian_time::{Span, Timestamp};
-use tokio::time::Instant;
 
 use crate::backlog::Backlog;
+use crate::comparison::Comparison;
 use crate::cutter::Cutter;
 use crate::head::{Head, Noted};
 use crate::landmarks::Landmarks;
@@ -36,15 +36,13 @@ use crate::{
 
 const AUDIT_PERIOD: Span = Span::from_secs(60);
 const RETRY_PERIOD: Duration = Duration::from_millis(500);
-/// A node of release 0.3.0 tells of no restarts. Its feed is silent while a whole group restarts.
-const STALL: Duration = Duration::from_millis(300);
+/// A feed that is silent for so long may never go on, so all that has been taken from it is stored.
+const SILENCE: Duration = Duration::from_millis(500);
 
 /// The cluster.
 pub trait Source {
     fn cluster_id(&self) -> &str;
     fn sharding(&self) -> Sharding;
-    /// It may have a later one by now.
-    fn format(&self) -> Format;
     /// By this host's clock, which the ledger's may be far ahead of. It only tells the backup's age.
     fn host_time(&self) -> Timestamp;
     /// Without a timestamp, it picks one above all that has been confirmed.
@@ -84,16 +82,23 @@ impl Tail {
         let backlog = Backlog::default();
         Self { id, stored, landmarks, agreed_at: None, gap_end: None, noted, backlog }
     }
+}
 
-    /// Fails unless the cluster still has what is stored, and what it has since can follow that, up to the goal
-    /// or else the present.
-    async fn check(
-        &self,
-        source: &impl Source,
-        landmarks: &Landmarks,
-        goal: Option<Audited>,
-    ) -> Result<()> {
-        let (end, began) = (self.stored.end, self.id.began);
+/// Checks that a series can go on with the cluster's present history.
+struct Check<'a, S> {
+    source: &'a S,
+    id: &'a SeriesId,
+    /// Where the copy ends, unless it goes on for ever.
+    goal: Option<Audited>,
+    fills_gap: bool,
+    backlog: &'a Backlog,
+}
+
+impl<S: Source> Check<'_, S> {
+    /// Fails unless the cluster still has what is stored up to `end`, and what it has since can follow that, up to
+    /// the goal or else the present.
+    async fn run(&self, end: Sums, landmarks: &Landmarks) -> Result<()> {
+        let Self { source, id, goal, fills_gap, backlog } = *self;
         let audits = async {
             let compared = (end.until > Timestamp::ZERO).then(|| compare(source, end));
             let at_end = match OptionFuture::from(compared).await.transpose() {
@@ -102,16 +107,29 @@ impl Tail {
                 compared => compared?,
             };
             // A series counts only once it agrees with its first audit, and a gap ends in known sums.
-            let from = at_end.filter(|_| end.until >= began && self.gap_end.is_none());
+            let from = at_end.filter(|_| end.until >= id.began && !fills_gap);
             match (from, goal) {
                 (None, _) => Ok(()),
-                (Some(from), Some(goal)) => self.backlog.check(source, from, goal).await,
-                (Some(from), None) => {
-                    self.backlog.check(source, from, source.audit(None).await?).await
-                }
+                (Some(from), Some(goal)) => backlog.check(source, from, goal).await,
+                (Some(from), None) => backlog.check(source, from, source.audit(None).await?).await,
             }
         };
-        tokio::try_join!(audits, landmarks.check(source, &self.id)).map(drop)
+        tokio::try_join!(audits, landmarks.check(source, id)).map(drop)
+    }
+}
+
+/// Reads the backup back beside the writer.
+#[derive(Default)]
+struct Checker {
+    newest: Option<Reader>,
+    comparison: Comparison,
+}
+
+impl Checker {
+    /// Fails with [`Error::Unsound`] or [`Error::Mixed`] if it has given a series up.
+    async fn run(&mut self, repository: &Repository, source: &impl Source) -> Result<()> {
+        check_newest(repository, &mut self.newest).await?;
+        self.comparison.run(repository, source).await
     }
 }
 
@@ -120,7 +138,7 @@ pub struct Writer<'a, S> {
     source: &'a S,
     /// It outlasts a failure, so that trying again needs no listing.
     tail: Option<Tail>,
-    checker: Option<Reader>,
+    checker: Checker,
     /// It doubles with each series that is given up, so that a lasting fault does not fill the store with copies.
     check_period: Duration,
 }
@@ -131,7 +149,7 @@ impl<'a, S: Source> Writer<'a, S> {
             repository,
             source,
             tail: None,
-            checker: None,
+            checker: Checker::default(),
             check_period: AUDIT_PERIOD.to_duration(),
         }
     }
@@ -139,11 +157,11 @@ impl<'a, S: Source> Writer<'a, S> {
     /// Backs up all that has been confirmed, and returns the audit at the backup's end.
     pub async fn catch_up(&mut self) -> Result<Audited> {
         let mut audited = self.copy_all().await?;
-        if let Err(error) = check_newest(self.repository, &mut self.checker).await {
-            let Error::Unsound(_) = error else { return Err(error) };
+        if let Err(error) = self.checker.run(self.repository, self.source).await {
+            let (Error::Unsound(_) | Error::Mixed(_)) = error else { return Err(error) };
             self.tail = None;
             audited = self.copy_all().await?;
-            check_newest(self.repository, &mut self.checker).await?;
+            check_newest(self.repository, &mut self.checker.newest).await?;
         }
         let catalog = self.repository.catalog().await?;
         self.repository.fill_old_gaps(&catalog).await?;
@@ -152,13 +170,13 @@ impl<'a, S: Source> Writer<'a, S> {
 
     /// Goes on until something fails, and tells `stored` each new time that can be restored.
     pub async fn follow(&mut self, stored: impl FnMut(Timestamp)) -> Error {
-        let (repository, period, mut checker) =
-            (self.repository, self.check_period, self.checker.take());
+        let (repository, source, period) = (self.repository, self.source, self.check_period);
+        let mut checker = std::mem::take(&mut self.checker);
         let check = async {
             loop {
                 tokio::time::sleep(period).await;
-                match check_newest(repository, &mut checker).await {
-                    Err(error @ Error::Unsound(_)) => return error,
+                match checker.run(repository, source).await {
+                    Err(error @ (Error::Unsound(_) | Error::Mixed(_))) => return error,
                     Err(error) => tracing::warn!(%error, "cannot read the backup back"),
                     Ok(()) => {}
                 }
@@ -170,7 +188,7 @@ impl<'a, S: Source> Writer<'a, S> {
             error = check => error,
         };
         self.checker = checker;
-        if let Error::Unsound(_) = error {
+        if let Error::Unsound(_) | Error::Mixed(_) = error {
             (self.tail, self.check_period) = (None, period * 2);
         }
         error
@@ -183,7 +201,7 @@ impl<'a, S: Source> Writer<'a, S> {
         if !is_loss(&extended) {
             return extended;
         }
-        // That may have been a new series too, since a cluster of format 24 does not remember its losses.
+        // That may have been a new series too, since a ledger does not remember its losses under format 24.
         let goal = self.begin(true).await?;
         match self.copy(Some(goal), |_| ()).await {
             // The cluster has lost history again meanwhile, so another try can succeed.
@@ -280,6 +298,7 @@ impl<'a, S: Source> Writer<'a, S> {
         if after_loss.is_some() {
             noted.push(self.add_note(&catalog, &id).await?);
         }
+        self.repository.put_twice(id.note_name(Note::Compared(Timestamp::ZERO)), vec![]).await?;
         self.tail = Some(Tail::new(id, Default::default(), noted));
         Ok(now)
     }
@@ -393,9 +412,11 @@ impl<'a, S: Source> Writer<'a, S> {
             ..Query::after_time(start.until)
         });
         cutter.ahead.extend(feed.next().await?);
+        let check =
+            &Check { source, id, goal, fills_gap: gap_end.is_some(), backlog: &tail.backlog };
         // After the connection is made, so that both speak of one history.
         if start.until > Timestamp::ZERO {
-            tail.check(source, &tail.landmarks, goal).await?;
+            check.run(start, &tail.landmarks).await?;
             tail.agreed_at = Some(start.until);
         }
         let mut restarts = feed.new_sources();
@@ -417,15 +438,22 @@ impl<'a, S: Source> Writer<'a, S> {
             tokio::try_join!(head, repository.check_alive(id)).map(|_| header.end.until)
         };
         let (mut publishing, mut published) = (Box::pin(Fuse::terminated()), start.until);
-        let mut reading = Box::pin(next_of(feed));
+        // Uploads go on meanwhile, since a cluster that has just lost a node may never answer.
+        let admit = async |feed, events: Vec<Event>, end: Sums, landmarks: Landmarks| {
+            check.run(end, &landmarks).await.map(|()| (feed, events))
+        };
+        let (mut reading, mut admitting) =
+            (Box::pin(next_of(feed).fuse()), Box::pin(Fuse::terminated()));
+        let mut is_silent = false;
         let (mut upload, mut audit) = (Box::pin(Fuse::terminated()), Box::pin(Fuse::terminated()));
         let error = loop {
             let must_cut = match cutter.take(until, repository.segment_bytes) {
                 Ok(must_cut) => must_cut,
                 Err(error) => break error,
             };
-            if upload.is_terminated() && (must_cut || goal.is_none() && cutter.is_due()) {
-                let mut segment = Segment { embeds_late: source.format() >= 27, ..cutter.cut() };
+            let may_cut = upload.is_terminated() && goal.is_none() && !cutter.is_empty();
+            if upload.is_terminated() && must_cut || may_cut && (is_silent || cutter.is_due()) {
+                let mut segment = cutter.cut();
                 let end = segment.header.end;
                 // The segment that reaches the goal is not stored unless the two agree.
                 if let Some(goal) = goal.filter(|it| it.at == end.until) {
@@ -462,19 +490,29 @@ impl<'a, S: Source> Writer<'a, S> {
                     }
                     Err(error) => break error,
                 },
-                (feed, more, silence) = &mut reading, if needs_more => {
+                (feed, more) = &mut reading, if needs_more => {
                     let has_restarted = std::mem::replace(&mut restarts, feed.new_sources()) != restarts;
-                    let checked = match more {
-                        Ok(_) if has_restarted => tail.check(source, &cutter.newest_landmarks(), goal).await,
-                        Ok(_) if silence >= STALL => cutter.newest_landmarks().check(source, id).await,
-                        _ => Ok(()),
-                    };
-                    match checked.and(more) {
-                        Ok(more) => cutter.ahead.extend(more),
+                    match more {
                         Err(error) => break error,
+                        Ok(more) if has_restarted => {
+                            admitting.set(admit(feed, more, tail.stored.end, cutter.newest_landmarks()).fuse());
+                        }
+                        Ok(more) => {
+                            cutter.ahead.extend(more);
+                            reading.set(next_of(feed).fuse());
+                            is_silent = false;
+                        }
                     }
-                    reading.set(next_of(feed));
                 }
+                admitted = &mut admitting => match admitted {
+                    Err(error) => break error,
+                    Ok((feed, more)) => {
+                        cutter.ahead.extend(more);
+                        reading.set(next_of(feed).fuse());
+                        is_silent = false;
+                    }
+                },
+                () = tokio::time::sleep(SILENCE), if goal.is_none() && !is_silent => is_silent = true,
             }
         };
         drop(publishing);
@@ -485,6 +523,11 @@ impl<'a, S: Source> Writer<'a, S> {
         // If the cluster is gone, this is the last that is saved of it.
         if !upload.is_terminated() {
             (tail.stored, tail.landmarks) = upload.await?;
+        }
+        // The segment that reaches a goal needs its audit.
+        let is_short = until.is_none_or(|it| cutter.open.header.end.until < it);
+        if matches!(error, Error::Cluster(_)) && is_short && !cutter.is_empty() {
+            (tail.stored, tail.landmarks) = store(cutter.cut(), cutter.landmarks).await?;
         }
         if published < tail.stored.end.until {
             stored(publish(tail.stored, tail.landmarks.clone(), true).await?);
@@ -509,13 +552,9 @@ async fn check_newest(repository: &Repository, reader: &mut Option<Reader>) -> R
 }
 
 /// It owns the feed, so that it can be left half-way while an upload ends, and taken up again.
-/// It also tells how long that has all taken.
-fn next_of<F: Feed>(mut feed: F) -> impl Future<Output = (F, Result<Vec<Event>>, Duration)> {
-    let began = Instant::now();
-    async move {
-        let events = feed.next().await;
-        (feed, events, began.elapsed())
-    }
+async fn next_of<F: Feed>(mut feed: F) -> (F, Result<Vec<Event>>) {
+    let events = feed.next().await;
+    (feed, events)
 }
 
 /// After a failed audit. The feed ends at a reported loss, so it has given nothing of the history after that.
@@ -551,7 +590,11 @@ async fn note_unless_explained(
 }
 
 async fn present_history(source: &impl Source) -> Result<History> {
-    let at = source.audit(None).await?.at;
+    history_at(source, source.audit(None).await?.at).await
+}
+
+/// The losses that the cluster now knows of below this time.
+pub(crate) async fn history_at(source: &impl Source, at: Timestamp) -> Result<History> {
     let query = Query { until: Some(at), ..Query::after_time(at - Span::NANOSECOND) };
     Ok(source.feed(query).next().await?[0].history)
 }

@@ -45,7 +45,7 @@ pub struct Args {
     /// The archive is encrypted with the 64 hexadecimal digits in this file. All nodes need the same.
     #[arg(long, env = "MERIDIAN_ARCHIVE_KEY_FILE", value_name = "FILE", requires = "archive")]
     archive_key_file: Option<PathBuf>,
-    /// Have the console show how far the backup at this URL is behind. The node only lists it, and needs no key.
+    /// Have the console and the metrics show how far the backup at this URL is behind. The node needs no key.
     #[arg(long, env = "MERIDIAN_SHOW_BACKUP", value_name = "URL")]
     show_backup: Option<String>,
 }

@@ -42,7 +42,13 @@ pub struct State {
     pub restarts: u32,
     /// Those of a group's nodes, which break no connection to another node.
     pub group_restarts: u32,
-    pub format: Format,
+    /// The feed fails.
+    pub is_down: bool,
+    pub audits_hang: bool,
+    /// From one round of the feed to the next.
+    pub feed_period: Duration,
+    /// A round ends this far before the newest events.
+    pub watermarks_lag: Span,
     /// A feed of all groups from below this needs an archive whose store is away.
     pub archived_until: Timestamp,
     /// Until then it cannot tell the present time.
@@ -213,7 +219,10 @@ impl Cluster {
             stray: Fingerprint::default(),
             restarts: 0,
             group_restarts: 0,
-            format: FORMAT,
+            is_down: false,
+            audits_hang: false,
+            feed_period: Duration::from_millis(150),
+            watermarks_lag: Span::ZERO,
             archived_until: Timestamp::from_nanos(i64::MIN),
             timeless_until: START,
             stalled_until: START,
@@ -244,16 +253,15 @@ impl Source for Cluster {
         SHARDING
     }
 
-    fn format(&self) -> Format {
-        self.state().format
-    }
-
     async fn has_posting(&self, wallet: WalletId, _: Position) -> Result<bool> {
         Ok(self.state().touched.contains(&wallet))
     }
 
     async fn audit(&self, at: Option<Timestamp>) -> Result<Audited> {
         sleep(STEP.to_duration()).await;
+        if self.state().audits_hang {
+            std::future::pending().await
+        }
         let (mut state, mut balances) = (self.state(), BTreeMap::new());
         if let Some(span) = state.write_off_in_audit.take() {
             state.write_off(span);
@@ -305,13 +313,14 @@ impl Feed for Connection<'_> {
 
     async fn next(&mut self) -> Result<Vec<Event>> {
         assert!(!self.query.is_finished());
-        sleep(Duration::from_millis(150)).await;
+        let period = self.cluster.state().feed_period;
+        sleep(period).await;
         let stalled_until = self.cluster.state().stalled_until;
         while self.cluster.state().now < stalled_until {
             sleep(STEP.to_duration()).await;
         }
         let (mut state, Query { after, history, until, .. }) = (self.cluster.state(), self.query);
-        if state.restarts != self.restarts {
+        if state.is_down || state.restarts != self.restarts {
             return Err(Error::Cluster("the connection broke".into()));
         }
         if self.query.partition == meridian_model::feed::Partition::WHOLE
@@ -322,8 +331,8 @@ impl Feed for Connection<'_> {
         if history.is_some_and(|it| it != state.history(after.timestamp)) {
             return Err(Error::HistoryLost);
         }
-        let (end, most) =
-            (until.map_or(state.now, |it| it.min(state.now)), state.random.random_range(1..400));
+        let now = state.now - state.watermarks_lag;
+        let (end, most) = (until.map_or(now, |it| it.min(now)), state.random.random_range(1..400));
         let (position, history) = (Position::end_of(end), state.history(end));
         let events = up_to(&state.records, end).iter().filter_map(|record| match record {
             Record::Event(event) if event.position > after => Some(event.clone()),

@@ -12,44 +12,29 @@ use crate::World;
 use crate::cluster::{QUIET, START, State, told_by, unlabelled};
 
 impl World {
-    async fn catalog(&self) -> Catalog {
+    pub async fn catalog(&self) -> Catalog {
         self.repository.catalog().await.unwrap()
     }
 
-    async fn after<T>(&self, millis: u64, act: impl FnOnce(&mut State) -> T) -> T {
+    pub async fn after<T>(&self, millis: u64, act: impl FnOnce(&mut State) -> T) -> T {
         sleep(Duration::from_millis(millis)).await;
         act(&mut self.cluster.state())
     }
 
-    fn delete_all_that_end_with(&self, ending: &str) {
+    pub fn delete_all_that_end_with(&self, ending: &str) {
         let deleted =
             self.store.state().objects.extract_if(.., |name, _| name.ends_with(ending)).count();
         assert_ne!(deleted, 0);
     }
 
-    fn delete(&self, prefix: &str) {
+    pub fn delete(&self, prefix: &str) {
         self.store.state().objects.retain(|name, _| !name.starts_with(prefix));
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_backups_end_has_the_declines_that_are_dated_up_to_it_and_come_later() {
-    restores_late_declines(&World::new(1)).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn until_an_upgrade_is_final_late_declines_are_kept_in_the_format_of_release_0_3_0() {
     let world = World::new(1);
-    world.cluster.state().format = 26;
-    restores_late_declines(&world).await;
-    for name in world.names() {
-        assert!(world.store.state().objects[&name].starts_with(b"MRDNBKUP\x01"), "{name}");
-    }
-    let late = world.store.state().objects.keys().filter(|it| it.ends_with(".late")).count();
-    assert!(late <= world.names().len(), "pruning has left some behind");
-}
-
-async fn restores_late_declines(world: &World) {
     let declines = async {
         for _ in 0..50 {
             world.after(100, |it| it.decline(QUIET[0], BACKDATED_MAX)).await;
@@ -165,27 +150,6 @@ async fn one_group_that_is_put_back_and_loses_no_money_begins_a_new_series() {
         world.cluster.state().put_back_group_of(QUIET[0]);
         world.assert_restores_the_cluster(world.back_up().await.unwrap()).await;
         assert_eq!(world.catalog().await.series.len(), 2);
-    }
-}
-
-/// Release 0.3.0 did not look at restarts, so the first writer is told of none.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "two histories are joined")]
-async fn known_bug_a_series_that_release_0_3_0_mixed_is_restored_if_no_audit_shows_it() {
-    let world = World::new(28);
-    let put_back_unseen = async {
-        world.after(3_000, |it| it.decline(QUIET[0], Span::ZERO)).await;
-        world.after(5_000, |it| it.put_back_group_of(QUIET[0])).await;
-        world.cluster.state().group_restarts = 0;
-    };
-    tokio::join!(world.follow(20_000), put_back_unseen);
-    world.back_up().await.unwrap();
-    let at = world.last_reported();
-    if let Ok(restored) = world.restore(at).await {
-        assert!(
-            restored == told_by(&world.cluster.state().records, at),
-            "two histories are joined"
-        );
     }
 }
 
@@ -455,16 +419,6 @@ async fn a_gap_in_an_old_series_is_filled_unless_the_cluster_has_lost_its_events
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_late_object_costs_no_decline() {
-    let world = World::new(21);
-    world.cluster.state().format = 26;
-    let (at, _) =
-        tokio::join!(world.back_up(), world.after(1_000, |it| it.decline(QUIET[0], BACKDATED_MAX)));
-    world.delete_all_that_end_with(".late");
-    world.assert_restores_the_cluster(at.unwrap()).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_series_that_was_given_up_stays_so_if_that_note_is_lost() {
     let world = World::new(22);
     let at = world.back_up().await.unwrap() + Span::from_secs(1);
@@ -504,27 +458,6 @@ async fn a_lost_twin_of_a_note_is_reported_and_written_again() {
     world.lose_each_copy_in_turn(".shared").await;
     world.lose_each_copy_in_turn(".pruned").await;
     world.assert_restores_the_cluster(given[3].0).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_lost_twin_of_late_declines_is_written_again_unless_the_other_is_damaged() {
-    for seed in [0, 1] {
-        let world = World::new(seed);
-        world.cluster.state().format = 26;
-        restores_late_declines(&world).await;
-        let decline = world.after(500, |it| it.decline(QUIET[0], BACKDATED_MAX));
-        let at = tokio::join!(world.back_up(), decline).0.unwrap();
-        world.lose_each_copy_in_turn(".late").await;
-        world.assert_restores_the_cluster(at).await;
-
-        world.delete_all_that_end_with(".twin");
-        for (_, late) in world.store.state().objects.iter_mut().filter(|it| it.0.ends_with(".late"))
-        {
-            *late.last_mut().unwrap() ^= 1;
-        }
-        world.repository.mend_twins(&world.catalog().await).await.unwrap();
-        assert!(!world.store.state().objects.keys().any(|it| it.ends_with(".twin")));
-    }
 }
 
 /// `backup --follow` ends at a mismatch, since copying again would only fill the store.

@@ -3,6 +3,8 @@
 
 mod cluster;
 mod exact;
+mod lag;
+mod old_series;
 mod scripted;
 mod seeds;
 mod store;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_backup::{Error, Repository, Writer};
-use meridian_time::Span;
+use meridian_time::{Span, Timestamp};
 use tokio::time::sleep;
 
 use crate::World;
@@ -138,7 +138,9 @@ async fn a_gap_is_not_filled_from_a_cluster_that_has_since_lost_its_events() {
     let gap = world.names().remove(6);
     world.store.state().objects.remove(&gap);
     let names = world.names();
-    world.cluster.state().put_back(Span::from_millis(3_900));
+    let after = Timestamp::from_nanos(gap.split_once('/').unwrap().1[..19].parse().unwrap());
+    let since_its_middle = world.cluster.state().now - (after + Span::from_millis(400));
+    world.cluster.state().put_back(since_its_middle);
     let newest = world.back_up().await.unwrap();
     assert!(world.names().starts_with(&names), "{gap} was filled");
     world.assert_restores_the_cluster(newest).await;

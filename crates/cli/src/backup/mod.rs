@@ -5,6 +5,7 @@ pub mod restore;
 mod source;
 
 use std::cell::Cell;
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,8 @@ use meridian_cluster::ClusterFile;
 use meridian_time::{Span, Timestamp};
 use rustix::fs::Mode;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::common::{Output, Usage, duration, table};
 use crate::ledger::times::{self, Moment, date};
@@ -29,6 +31,8 @@ const RETRY_PERIOD: Duration = Duration::from_millis(500);
 const PRUNING_PERIOD: Duration = Duration::from_secs(3_600);
 /// Between two looks for missing segments, for each thousand objects, which S3 lists in one request.
 const LISTING_PAUSE: Duration = Duration::from_secs(10);
+/// A backup that has stored nothing for so long says so.
+const STANDSTILL: Duration = Duration::from_secs(5);
 const REPORT_PERIOD: Span = Span::from_secs(60);
 
 const URL_HELP: &str = "A URL is a folder, or s3://BUCKET/PREFIX. For S3, set AWS_ENDPOINT_URL, \
@@ -150,6 +154,16 @@ impl PointArgs {
     }
 }
 
+fn warn_unless_compared(series: &Series) {
+    if !series.is_compared() {
+        eprintln!(
+            "warning: an earlier release began this series, and `meridian backup` has not yet compared it \
+             with its cluster. If 0.3.0 wrote it while a shard was put back to old disks, it may have \
+             outcomes that the cluster lost."
+        );
+    }
+}
+
 /// An empty ledger is restored only if the cluster was seen to be empty then.
 fn check_covered(series: &Series, sums: Sums) -> Result<Sums> {
     let Sums { until, records, .. } = sums;
@@ -193,12 +207,7 @@ fn back_up(args: Args) -> Result<()> {
     };
     block_on(async {
         let client = Client::new(&cluster, Options { role: Role::Auditor, ..Options::default() })?;
-        let source = Cluster {
-            sharding: cluster.sharding(),
-            format: meridian_model::FORMAT,
-            id: cluster.id,
-            client,
-        };
+        let source = Cluster { sharding: cluster.sharding(), id: cluster.id, client };
         if !args.follow {
             report(Writer::new(&repository, &source).catch_up().await?.at)?;
             if let Some(age) = args.prune {
@@ -209,8 +218,9 @@ fn back_up(args: Args) -> Result<()> {
             }
             return Ok(());
         }
-        let mut reported = Timestamp::ZERO;
+        let (mut reported, progress) = (Timestamp::ZERO, Notify::new());
         let stored = |at| {
+            progress.notify_one();
             if args.output.json || at - reported >= REPORT_PERIOD {
                 reported = at;
                 // The backup matters more than its report.
@@ -219,9 +229,22 @@ fn back_up(args: Args) -> Result<()> {
         };
         tokio::select! {
             told = told_to_end() => told,
+            never = warn_of_standstills(&progress) => match never {},
             error = follow(&repository, &source, args.prune, stored) => Err(error.into()),
         }
     })
+}
+
+async fn warn_of_standstills(progress: &Notify) -> Infallible {
+    // The first copy may take hours, and says so itself.
+    progress.notified().await;
+    loop {
+        let (since, mut patience) = (Instant::now(), STANDSTILL);
+        while timeout(patience, progress.notified()).await.is_err() {
+            tracing::warn!("the backup has not advanced for {} s", since.elapsed().as_secs());
+            patience = REPORT_PERIOD.to_duration();
+        }
+    }
 }
 
 /// Returns only an error that trying again cannot mend.
@@ -288,7 +311,7 @@ async fn status(from: FromArgs, max_age: Option<Duration>) -> Result<()> {
     let at = catalog.newest()?.1;
     let series = catalog.series.iter().map(|it| {
         let (name, ts) = (it.id.to_string(), it.newest().map(Timestamp::as_nanos));
-        json!({ "name": name, "ts": ts, "segments": it.objects(), "bytes": it.bytes() })
+        json!({ "name": name, "ts": ts, "segments": it.objects(), "bytes": it.bytes(), "compared": it.is_compared() })
     });
     let found = json!({ "ts": at.as_nanos(), "time": date(at).to_string(), "series": Vec::from_iter(series) });
     let unbroken = catalog.check_unbroken();
@@ -309,6 +332,7 @@ async fn verify(from: FromArgs, point: PointArgs) -> Result<()> {
     let is_whole_backup = point.at.is_none() && point.series.is_none();
     let all = if is_whole_backup { catalog.series.clone() } else { vec![] };
     let (series, at) = point.find(catalog)?;
+    warn_unless_compared(&series);
     let older = Vec::from_iter(all.iter().filter(|it| it.id != series.id));
     let events =
         check_covered(&series, Reader::new(&repository, &series).verify(at).await?)?.records;

@@ -15,7 +15,7 @@ use meridian_time::Timestamp;
 use rayon::prelude::*;
 use serde_json::json;
 
-use super::{FromArgs, KeyArg, PointArgs, URL_HELP, block_on, check_covered};
+use super::{FromArgs, KeyArg, PointArgs, URL_HELP, block_on, check_covered, warn_unless_compared};
 use crate::common::Usage;
 use crate::ledger::progress;
 use crate::ledger::times::{self, Moment, date};
@@ -104,6 +104,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         point => point.find(catalog)?,
     };
+    warn_unless_compared(&series);
     let restore = Restore { repository, series, at };
     let (fingerprint, next) = if let Some((cluster, node)) = cluster {
         let folder = cluster.locate(&cluster.nodes[usize::from(node)].data_dir);

@@ -3,7 +3,7 @@
 use meridian_backup::{Audited, Error, Feed, HalfApplied, Result, Source};
 use meridian_client::{Client, Events, Period};
 use meridian_model::feed::{Event, Query};
-use meridian_model::{Format, Invalid, Position, ReadAt, Sharding, WalletId};
+use meridian_model::{Invalid, Position, ReadAt, Sharding, WalletId};
 use meridian_time::{Span, Timestamp};
 
 use super::lost_holds;
@@ -12,7 +12,6 @@ use crate::ledger::half_applied;
 pub struct Cluster {
     pub id: String,
     pub sharding: Sharding,
-    pub format: Format,
     pub client: Client,
 }
 
@@ -37,10 +36,6 @@ impl Source for Cluster {
 
     fn sharding(&self) -> Sharding {
         self.sharding
-    }
-
-    fn format(&self) -> Format {
-        self.format
     }
 
     async fn audit(&self, at: Option<Timestamp>) -> Result<Audited> {

@@ -605,6 +605,7 @@ fn a_wrong_key_a_time_not_covered_or_a_bad_object_is_refused_and_leaves_nothing(
     let list =
         |folder: &Path| Vec::from_iter(folder.read_dir().unwrap().map(|it| it.unwrap().path()));
     let mut segments: Vec<PathBuf> = list(list(&place).iter().find(|it| it.is_dir()).unwrap());
+    segments.retain(|it| it.extension() == Some("segment".as_ref()));
     segments.sort();
     let [_, second, third] = [0, 1, 2].map(|at| fs::read(&segments[at]).unwrap());
     assert!(!String::from_utf8_lossy(&second).contains("confidential"));
@@ -673,10 +674,6 @@ impl meridian_backup::Source for Openings {
 
     fn sharding(&self) -> Sharding {
         Sharding { regions: 1, shards: 1, groups: 1 }
-    }
-
-    fn format(&self) -> meridian_model::Format {
-        meridian_model::FORMAT
     }
 
     async fn has_posting(&self, _: WalletId, _: Position) -> meridian_backup::Result<bool> {

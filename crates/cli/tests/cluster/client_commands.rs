@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, nanos};
+use crate::harness::{Cluster, meridian, nanos};
 
 /// What a command that exits with 1 prints.
 fn failing(cluster: &Cluster, line: &str) -> Value {
@@ -43,8 +43,10 @@ fn no_command_prints_a_number_that_a_double_would_round() {
         "audit --balances".into(),
         "feed --until now".into(),
     ] {
-        let said = String::from_utf8(cluster.run(&format!("{line} --json")).0.stdout).unwrap();
-        assert!(!said.is_empty() && !said.contains("\"invalid\""), "{line}: {said}");
+        let line = format!("{line} --json");
+        let ran = if line.contains("--from") { meridian(&line) } else { cluster.run(&line) };
+        let said = String::from_utf8(ran.0.stdout).unwrap();
+        assert!(!said.is_empty() && !said.contains(r#""outcome":"invalid""#), "{line}: {said}");
         said.lines().for_each(|it| check(&serde_json::from_str(it).unwrap()));
     }
 }

@@ -177,7 +177,7 @@ fn the_console_shows_no_negative_rate_after_a_restart_with_the_same_pid() {
 }
 
 #[test]
-fn the_console_shows_whether_there_is_a_backup() {
+fn the_console_and_the_metrics_show_whether_there_is_a_backup() {
     let mut cluster = Cluster::create(&crate::harness::small());
     let place = cluster.folder().join("backup");
     cluster.fleet.node_flags = vec![format!("--show-backup={}", place.display())];
@@ -186,9 +186,19 @@ fn the_console_shows_whether_there_is_a_backup() {
     let overview = || curl(&cluster, "https", "/overview.json", &bearer).1;
     once_it_shows(&["there is no complete backup"], overview);
     once_it_shows(&["the backup fails<"], || cluster.console());
+    once_it_shows(&["meridian_backup_age_seconds +Inf"], || cluster.metrics());
     cluster.open(2, 5);
+    let began = std::time::Instant::now();
     cluster.run(&format!("backup --to {}", place.display())).succeeds();
     once_it_shows(&["behind_us"], overview);
+    let age = || -> Option<f64> {
+        let name = "meridian_backup_age_seconds ";
+        cluster.metrics().lines().find_map(|it| it.strip_prefix(name)?.parse().ok())
+    };
+    // A single backup ends a second before it returns.
+    eventually("the age is told", || {
+        age().is_some_and(|it| 1.0 < it && it < began.elapsed().as_secs_f64() + 0.1)
+    });
 }
 
 #[test]

@@ -210,7 +210,7 @@ fn a_cluster_of_format_26_opens_whole_with_its_archive_and_each_replica_gets_its
     released.assert_whole();
     for (id, outcome) in (1001..).zip(released.answer("rising").lines()) {
         let retried = released.ask(&format!("transfer --id {id} 1005:-1 1003:1"));
-        assert_includes(&retried, &serde_json::from_str(outcome).unwrap());
+        assert_includes(&retried, &recorded(outcome));
     }
 }
 

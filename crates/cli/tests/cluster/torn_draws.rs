@@ -49,10 +49,6 @@ impl Source for Torn {
         Sharding { regions: 1, shards: 1, groups: 1 }
     }
 
-    fn format(&self) -> Format {
-        FORMAT
-    }
-
     async fn has_posting(&self, _: WalletId, _: Position) -> Result<bool> {
         Ok(false)
     }

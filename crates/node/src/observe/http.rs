@@ -19,6 +19,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use meridian_backup::Location;
 use tokio::net::TcpListener;
 
+use super::backup::BackupWatch;
 use super::console::{self, Console};
 use super::metrics;
 use crate::Node;
@@ -39,7 +40,7 @@ struct Site {
 
 pub async fn listen(node: Arc<Node>, listener: TcpListener, backup: Option<Location>) {
     let port = node.ports.http.clone();
-    let site = Arc::new(Site { node, console: Console::new(backup) });
+    let site = Arc::new(Site { node, console: Console::new(backup.map(BackupWatch::new)) });
     let serve = move |socket, accepted: Accepted| {
         let site = site.clone();
         async move {
@@ -101,7 +102,8 @@ impl Site {
         let ok = StatusCode::OK;
         match request.uri().path() {
             "/metrics" => {
-                respond(ok, "text/plain; version=0.0.4", metrics::render(&self.node).await)
+                let page = metrics::render(&self.node, self.console.backup.as_ref()).await;
+                respond(ok, "text/plain; version=0.0.4", page)
             }
             "/" => respond(ok, "text/html; charset=utf-8", console::PAGE),
             "/console.css" => respond(ok, "text/css; charset=utf-8", console::STYLE),

@@ -7,6 +7,7 @@ use meridian_engine::{Damage, Role};
 use meridian_time::{ERROR_BOUND_MAX, Span};
 
 use super::Survey;
+use super::backup::BackupWatch;
 use super::status::resident_bytes;
 use super::totals::Total;
 use crate::Node;
@@ -24,7 +25,7 @@ const ROLES: [(&str, Role); 7] = [
     ("leader", Role::Leader),
 ];
 
-pub async fn render(node: &Node) -> String {
+pub async fn render(node: &Node, watch: Option<&BackupWatch>) -> String {
     let (survey, serving) = node.survey_and_serving().await;
     let mut page = Page::default();
     page.gauge(
@@ -75,6 +76,7 @@ pub async fn render(node: &Node) -> String {
     replicas(&mut page, node, &survey);
     requests(&mut page, &survey);
     callers(&mut page, node);
+    backup(&mut page, node, watch).await;
     for Total { name, help, count } in node.totals(&survey) {
         let (name, value) = match name.strip_suffix("_nanos") {
             Some(name) => (format!("{name}_seconds"), count as f64 / 1e9),
@@ -139,6 +141,20 @@ fn clock(page: &mut Page, node: &Node) {
     {
         page.sample(&label, seconds(bound));
     }
+}
+
+async fn backup(page: &mut Page, node: &Node, watch: Option<&BackupWatch>) {
+    let (cluster, now) = (node.cluster.load_full(), node.clock.read().interval);
+    let age = match (watch, now) {
+        (Some(watch), Ok(now)) => {
+            let age = watch.age(&cluster.id, now.earliest).await;
+            age.map_or("+Inf".into(), |it| seconds(it).to_string())
+        }
+        _ => "NaN".into(),
+    };
+    let help =
+        "How far the backup is behind. +Inf if there is none, and NaN without --show-backup.";
+    page.gauge("backup_age_seconds", help, age);
 }
 
 fn replicas(page: &mut Page, node: &Node, survey: &Survey) {

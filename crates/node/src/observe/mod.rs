@@ -1,5 +1,6 @@
 //! What a node tells of itself. Nothing here runs unless somebody is looking.
 
+mod backup;
 mod console;
 mod disk;
 pub mod http;

@@ -3,14 +3,11 @@
 //! Any node serves it. It asks the others for their status only while a browser is looking, and
 //! sends running totals: the page keeps the history and works out the rates.
 
-mod backup;
-
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use meridian_api::pb::{self, group_status::Role};
-use meridian_backup::Location;
 use meridian_client::Client;
 use meridian_cluster::ClusterFile;
 use meridian_model::{NodeId, Topology};
@@ -19,9 +16,9 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 
+use super::backup::BackupWatch;
 use crate::Node;
 use crate::lane::BOUNDS_MICROS;
-use backup::BackupWatch;
 
 pub const PAGE: &str = include_str!("index.html");
 pub const STYLE: &str = include_str!("console.css");
@@ -36,7 +33,7 @@ const FAR_PATIENCE_MAX: Duration = Duration::from_secs(3);
 
 pub struct Console {
     watch: Mutex<Option<Watch>>,
-    backup: Option<BackupWatch>,
+    pub backup: Option<BackupWatch>,
 }
 
 struct Watch {
@@ -61,8 +58,8 @@ enum Health {
 }
 
 impl Console {
-    pub fn new(backup: Option<Location>) -> Self {
-        Self { watch: Mutex::default(), backup: backup.map(BackupWatch::new) }
+    pub fn new(backup: Option<BackupWatch>) -> Self {
+        Self { watch: Mutex::default(), backup }
     }
 
     pub async fn overview(&self, node: &Node) -> anyhow::Result<Bytes> {
