@@ -210,10 +210,15 @@ fn a_replaced_nodes_key_opens_neither_the_api_nor_the_peer_port() {
 #[test]
 fn a_feed_goes_on_with_a_token_that_was_written_just_after_the_last_look_at_its_file() {
     let cluster = Cluster::start();
-    let (secrets, next) = (cluster.folder().join("secrets"), cluster.folder().join("next.token"));
+    let (secrets, next) = (cluster.folder().join("reader"), cluster.folder().join("next.token"));
+    // In the cluster's own folder, the client would find a stronger token once `revoke` had deleted this one.
+    std::fs::create_dir(&secrets).unwrap();
+    for file in ["ca.pem", "auditor.token"] {
+        std::fs::copy(cluster.folder().join("secrets").join(file), secrets.join(file)).unwrap();
+    }
     cluster.run(&format!("token add next --role auditor --out {}", next.display())).succeeds();
     let options = Options { role: Role::Auditor, deadline: PATIENCE, ..Options::default() };
-    let client = Client::new(cluster.fleet.cluster(), options).unwrap();
+    let client = Client::new(&with_secrets(cluster.fleet.cluster(), &secrets), options).unwrap();
     let mut feed = client.feed(Query::after_time(block_on(client.now()).unwrap().latest));
     block_on(feed.next()).unwrap();
 
