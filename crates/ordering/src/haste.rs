@@ -28,9 +28,7 @@ impl TimeOrder {
     pub fn may_hasten(&self, turn: &Turn) -> bool {
         turn.now >= self.haste_after
             && !self.needs_third_clock(turn)
-            && self
-                .second_reading(turn)
-                .is_some_and(|own| own.latest <= self.proved_past(turn) + AHEAD_MAX)
+            && self.clock.is_ok_and(|own| own.latest <= self.proved_past(turn) + AHEAD_MAX)
     }
 
     pub fn pause_haste(&mut self, turn: &Turn, pause: Span) {

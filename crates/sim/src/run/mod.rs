@@ -213,7 +213,9 @@ impl Run {
     fn with(shape: Shape, mut dice: Dice, nemesis: fn(Dice) -> Nemesis, options: Options) -> Self {
         let seed = dice.seed();
         let (keeps_marks, stock_masters) = (seed.is_multiple_of(3), seed.is_multiple_of(2));
-        let world = World::new(Shape { keeps_marks, stock_masters, ..shape }, seed, options);
+        let more_masters = if seed.is_multiple_of(5) { shape.liars } else { 0 };
+        let shape = Shape { keeps_marks, stock_masters, more_masters, ..shape };
+        let world = World::new(shape, seed, options);
         Self {
             clients: Clients::new(Dice::new(dice.seed())),
             workload: Workload::new(Dice::new(dice.seed()), world.topology.sharding),

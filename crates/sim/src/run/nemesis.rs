@@ -404,7 +404,7 @@ impl Nemesis {
 
     fn sick_masters(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
         let region = world.topology.nodes[usize::from(node)].region.into();
-        let masters: Vec<_> = (0..2 * world.shape.liars + 1).collect();
+        let masters: Vec<_> = (0..world.shape.masters()).collect();
         let count = self.dice.pick(&[1, 2, masters.len() - 1, masters.len()]);
         let error = self.dice.scaled(millis(2), millis(40));
         let faults = [None, Some(ClockFault::LoseReference(error)), Some(ClockFault::Widen(error))];

@@ -111,6 +111,7 @@ pub struct Masters {
     pub cuts: BTreeMap<(usize, usize), Timestamp>,
     /// Since the first step: when a master heard its source, and how far that plus its offset was from the world's time.
     pub distances: Vec<(Timestamp, Span)>,
+    has_stepped: bool,
     floor: Timestamp,
     queue: Queue<(usize, Event)>,
     dice: Dice,
@@ -138,6 +139,7 @@ impl Masters {
             hosts,
             cuts: BTreeMap::new(),
             distances: Vec::new(),
+            has_stepped: false,
             floor: Timestamp::ZERO,
             queue: Queue::default(),
             dice,
@@ -314,7 +316,8 @@ impl Masters {
         let status = logic.status(counter);
         if status.stage == meridian_clock::master::Stage::Serving {
             let heard = source.error(source.next_poll - self.layout.source_poll);
-            let is_news = !source.steps.is_empty() || self.floor != Timestamp::ZERO;
+            self.has_stepped |= !source.steps.is_empty();
+            let is_news = self.has_stepped || self.floor != Timestamp::ZERO;
             self.distances.extend(is_news.then_some((now, heard + status.offset)));
         }
         if let Some(state) = (!it.is_writing).then(|| logic.unsaved()).flatten() {

@@ -176,13 +176,18 @@ fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not
         let leader = bank.world.leader_of(group).unwrap();
         freeze(&mut bank, pair, frozen_for, ms(40));
         bank.world.run_for(ms(20))?;
-        bank.insist(leader, &Request::Open { terms: TERMS, wallets: vec![payee] })?;
+        let opened = bank.insist(leader, &Request::Open { terms: TERMS, wallets: vec![payee] })?;
         let payment = bank.payment(bank.wallets_in(group)[0], payee);
         let reply = bank.ask(pair[0], payment.clone())?;
         bank.world.judge_timing()?;
         match failure {
             Some(failure) => assert_eq!(reply, Reply::Failed(failure)),
-            None => assert!(matches!(reply, Reply::Failed(Failure::Refused(_))), "{reply:?}"),
+            // Their clocks may be put right in time for a new stamp.
+            None => assert!(
+                matches!(reply, Reply::Failed(Failure::Refused(_)))
+                    || timestamp_of(&reply) > Some(opened),
+                "{reply:?}"
+            ),
         }
         end(bank, pair[0], &payment, Timestamp::ZERO)
     };

@@ -246,12 +246,13 @@ fn a_clock_that_is_wrong_before_and_after_its_witness_puts_no_future_time_in_a_l
 fn the_oracle_sees_a_wrong_order_if_the_masters_follow_a_step() -> Result<(), Violation> {
     let options = Options { without: Some("slewing".parse().unwrap()), ..Options::default() };
     let mut world = World::new(Shape::default(), 1, options);
+    world.run_for(ms(5_000))?;
     world.remove_safeguard(Floor);
-    for (wait, offset) in [(5_000, -3_000), (600, -3_000)] {
-        world.run_for(ms(wait))?;
+    for _ in 0..2 {
         world.ask(Endpoint { node: 0, lane: 0 }, Request::Now);
         world.run_for(ms(100))?;
-        world.inject(Fault::StepSources { offset: ms(offset), within: Span::ZERO });
+        world.inject(Fault::StepSources { offset: ms(-3_000), within: Span::ZERO });
+        world.run_for(ms(1_000))?;
     }
     assert_eq!(world.judge_timing().unwrap_err().check, Check::Ordered);
     Ok(())

@@ -200,7 +200,7 @@ fn a_sleeper_does_not_take_the_word_of_a_machine_that_was_frozen_for_as_long_as_
     Ok(())
 }
 
-/// Node 3 sees its time step back. Node 4, the payee's leader, stood still for as long and sees nothing.
+/// The sources step back, and node 4, the payee's leader, has stood still for as long.
 #[test]
 fn a_stamp_does_not_rest_only_on_a_participant_that_missed_a_step() -> Result<(), Violation> {
     [false, true].into_iter().try_for_each(pay_a_blind_participant)
@@ -224,7 +224,7 @@ fn pay_a_blind_participant(third_clock: bool) -> Result<(), Violation> {
     bank.world.inject(Fault::Stall { node: 4, length: ms(12) });
     bank.world.run_for(ms(11))?;
     let said = bank.insist(0, &Request::Now)?;
-    bank.world.inject(Fault::Delusion { node: 3, by: ms(-12), length: ms(100) });
+    bank.step(ms(-12));
     let told = bank.insist(3, &payment)?;
     assert!(told > said, "{} below", said - told);
     assert_eq!(bank.world.coverage()["hasty"], u64::from(!third_clock));
