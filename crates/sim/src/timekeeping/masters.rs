@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_clock::master::{Master, MasterOptions, Peer, Saved, Status};
+use meridian_clock::master::{Master, MasterOptions, Peer, Saved, Stage, Status};
 use meridian_clock::planted::{Mistake, Planted};
 use meridian_clock::{DRIFT_PPM_MAX, Drift, Estimate, Fault, Oscillator, reminders};
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
@@ -314,7 +314,7 @@ impl Masters {
         let wait = logic.tick(counter, now + it.system_clock_error);
         self.queue.push(now + wait, (host, Event::Tick { life: it.life }));
         let status = logic.status(counter);
-        if status.stage == meridian_clock::master::Stage::Serving {
+        if matches!(status.stage, Stage::Serving | Stage::Saving) {
             let heard = source.error(source.next_poll - self.layout.source_poll);
             self.has_stepped |= !source.steps.is_empty();
             let is_news = self.has_stepped || self.floor != Timestamp::ZERO;

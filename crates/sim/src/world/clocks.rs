@@ -214,7 +214,13 @@ impl World {
                 self.wrong_readings.push((now, self.machine_of(node)));
             }
             Ok(interval) => {
-                self.object(Check::Clock, format!("node {node} read {interval:?} at {now}"));
+                let truth = self.true_time.between(now, now);
+                let [read, truth] = [interval, truth]
+                    .map(|it| format!("{} to {}", it.earliest - now, it.latest - now));
+                self.object(
+                    Check::Clock,
+                    format!("at {now}, node {node} read {read}, and true time is {truth}"),
+                );
             }
             Err(_) => self.count("turns with a refusing clock"),
         }
