@@ -63,6 +63,8 @@ impl ClusterFile {
             add: only(&self.nodes, |it| it.joined == epoch),
             retire: names(only(&self.nodes, |it| it.retired == Some(epoch))),
             survivors: names(only(&self.nodes, |it| it.survivor == Some(epoch))),
+            start_masters: names(only(&self.nodes, |it| it.master_from == Some(epoch))),
+            stop_masters: names(only(&self.nodes, |it| it.master_until == Some(epoch))),
             pin: pins.collect(),
             tokens: only(&self.tokens, |it| it.epoch == epoch),
             revoke: only(&self.revocations, |it| it.epoch == epoch),
