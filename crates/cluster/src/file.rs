@@ -11,7 +11,9 @@ use meridian_time::{Span, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::write_off::Fence;
-use crate::{Address, EpochSignature, Error, Result, Secrets, pieces, placement, validate};
+use crate::{
+    Address, EpochSignature, Error, Result, Secrets, node_masters, pieces, placement, validate,
+};
 
 const HEADER: &str = "\
 # A Meridian cluster. Paths are relative to this file, so it can be copied to every host.
@@ -45,7 +47,12 @@ pub struct ClusterFile {
     /// Simulated sources of time, for the masters that name no real one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub references: Vec<Reference>,
-    #[serde(default)]
+    /// Those that the file lists, and then those that run inside nodes.
+    #[serde(
+        default,
+        serialize_with = "node_masters::serialize_listed",
+        skip_serializing_if = "node_masters::lists_none"
+    )]
     pub masters: Vec<Master>,
     /// Indexed by [`NodeId`]: a node is retired, never removed.
     #[serde(default)]
@@ -100,6 +107,9 @@ pub struct Settings {
     /// The masters tell no time below this, in seconds since 1970. It is for a ledger that is ahead of their sources.
     #[serde(skip_serializing_if = "is_default")]
     pub time_floor_s: u32,
+    /// Only until `meridian migrate`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub time_offset_s: u32,
     /// How long a node may be silent before other nodes stand in for its replicas. 0 is never.
     pub heal_after_s: u32,
     /// Without it, no process starts on a virtual machine that lacks VMClock.
@@ -134,6 +144,7 @@ impl Default for Settings {
             liars: 2,
             clock_poll_ms: 100,
             time_floor_s: 0,
+            time_offset_s: 0,
             heal_after_s: 300,
             restores: None,
             trust_disks: false,
@@ -157,6 +168,8 @@ pub struct Reference {
     pub control: Address,
     /// Listen on this interface instead of the addresses' own.
     pub bind: Option<IpAddr>,
+    /// Only until `meridian migrate`.
+    pub state_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -175,6 +188,14 @@ pub struct Master {
     pub source: Option<crate::Source>,
     /// A file in chrony's `keyfile` format, whose first key signs what it asks an NTP source.
     pub source_key: Option<PathBuf>,
+    /// The node of that name runs it.
+    #[serde(skip)]
+    pub is_in_node: bool,
+    /// These two are only in a file that `meridian migrate` has yet to accept.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub external: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub keyless: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -206,6 +227,12 @@ pub struct Node {
     pub retired: Option<u32>,
     /// The epoch in which a write-off needed its copy. That undoes an earlier revocation of its certificate.
     pub survivor: Option<u32>,
+    /// The epoch from which it runs a time master, and the one from which it no longer does.
+    pub master_from: Option<u32>,
+    pub master_until: Option<u32>,
+    /// These two are as for a [`Master`], should it run one.
+    pub source: Option<crate::Source>,
+    pub source_key: Option<PathBuf>,
     /// Drawn at random when it is added, so that no other node is ever taken for it. A founder has none.
     pub tag: Option<String>,
 }
@@ -254,6 +281,7 @@ impl ClusterFile {
         let mut cluster = pieces::parse(text, extend)
             .map_err(|problem| Error::Faulty { path: path.to_owned(), problem })?;
         cluster.path = path.to_owned();
+        cluster.derive_masters();
         cluster.signatures = text.lines().filter_map(EpochSignature::parse).collect();
         cluster.validate()?;
         Ok(cluster)

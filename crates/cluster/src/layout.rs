@@ -37,7 +37,7 @@ pub struct LocalLayout {
     pub shape: Shape,
     /// In all, dealt to the regions in turn.
     pub nodes: u16,
-    /// In each region.
+    /// In each region. With none, the nodes run them.
     pub masters: u16,
     pub lanes: u16,
 }
@@ -85,7 +85,7 @@ impl ClusterFile {
     ) -> Self {
         let Shape { regions, shards, groups, replicas, settings, secure } = shape;
         let lanes = nodes.first().map_or(1, |it| it.lanes);
-        Self {
+        let mut cluster = Self {
             path: folder.join(FILE_NAME),
             id: secrets::random_hex::<8>(),
             epoch: 0,
@@ -106,7 +106,9 @@ impl ClusterFile {
             write_offs: Vec::new(),
             authors: Vec::new(),
             signatures: Vec::new(),
-        }
+        };
+        cluster.choose_masters();
+        cluster
     }
 
     /// Writes a new cluster's keys, then its file.
@@ -188,6 +190,7 @@ impl Reference {
             address: Address::new(host, first_port),
             control: Address::new(host, first_port + 1),
             bind: bind_for(host),
+            state_file: None,
         }
     }
 }
@@ -205,6 +208,9 @@ impl Master {
             bind: bind_for(host),
             source: None,
             source_key: None,
+            is_in_node: false,
+            external: false,
+            keyless: false,
         }
     }
 }
@@ -229,6 +235,10 @@ impl Node {
             joined: 0,
             retired: None,
             survivor: None,
+            master_from: None,
+            master_until: None,
+            source: None,
+            source_key: None,
             tag: None,
         }
     }
@@ -249,6 +259,7 @@ impl ClusterFile {
         let masters = self.masters.iter().map(|it| (&it.address, &it.machine));
         let references = self.references.iter().map(|it| (&it.address, &it.machine));
         let mut known = nodes.chain(masters).chain(references);
+        let neighbour = self.nodes.iter().rfind(|it| it.region == region).unwrap_or(last);
         let machine = known.find(|(address, _)| address.host == host).map(|(_, machine)| machine);
         Node {
             machine: if host == LOOPBACK { &name } else { machine.map_or(host, String::as_str) }
@@ -256,6 +267,8 @@ impl ClusterFile {
             data_dir: self.data_dir_for(&name),
             lanes: last.lanes,
             weight: last.weight,
+            source: neighbour.source.clone(),
+            source_key: neighbour.source_key.clone(),
             ..node
         }
     }

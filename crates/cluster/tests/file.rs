@@ -77,11 +77,14 @@ fn each_fault_is_named() {
         ("machine = \"master1\"", "machine = \"master0\"", "masters on 4 machines"),
         ("shards = 64\n", "", "missing field `shards`"),
         ("clock_poll_ms = 100", "clock_poll_ms = 10000", "must be from 1 to 2000"),
+        ("liars = 2", "liars = 2\ntime_offset_s = 5", "given way to `time_floor_s`"),
+        ("liars = 2", "liars = 2\ntime_floor_s = 4200000000", "after the year 2100"),
+        ("name = \"master1\"", "name = \"master1\"\nexternal = true", "give it a `source`"),
         ("shards = 64", "shards = 0", "`shards` is 0"),
         ("groups = 64", "groups = 65", "`groups` is 65"),
         ("replicas = 3", "replicas = 2", "must be 1, 3, 5 or 7"),
         ("replicas = 3", "replicas = 5", "epoch 0 has 3"),
-        ("regions = 1", "regions = 2", "region 1 has masters on 0"),
+        ("regions = 1", "regions = 2", "has those on 0 machines"),
         ("region = 0", "region = 1", "the regions are 0 to 0"),
         ("name = \"node1\"", "name = \"node0\"", "`node0` is used twice"),
         ("name = \"node1\"", "name = \"../x\"", "must be letters"),
@@ -138,7 +141,10 @@ fn secrets_are_private_and_never_printed() {
     assert!(!std::fs::read_to_string(&cluster.path).unwrap().contains(payer.expose()));
     assert!(!format!("{tokens:?} {payer:?}").contains(payer.expose()));
     assert_eq!(
-        format!("{:?}", secrets.time_keys(None).unwrap().towards("master0").unwrap()[0].bytes),
+        format!(
+            "{:?}",
+            secrets.time_keys(&cluster, None).unwrap().towards("master0").unwrap()[0].bytes
+        ),
         "<secret>"
     );
 

@@ -43,7 +43,7 @@ use arc_swap::ArcSwap;
 use meridian_cluster::ClusterFile;
 use meridian_model::NodeId;
 use meridian_store::Store;
-use meridian_timekeeper::Clock;
+use meridian_timekeeper::{Clock, NodeTime};
 
 /// The daemon's decisions that need no thread, clock or socket. The simulator runs them too.
 #[doc(hidden)]
@@ -100,6 +100,8 @@ struct Node {
     lanes: Arc<lane::Lanes>,
     transport: Arc<peers::Transport>,
     clock: Clock,
+    /// It keeps that clock, and any master of this node, in step with the cluster file.
+    time: NodeTime,
     store: Store,
     mark: Arc<mark::MarkFile>,
     /// See [`moved`].

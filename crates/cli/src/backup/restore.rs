@@ -15,7 +15,7 @@ use meridian_time::Timestamp;
 use rayon::prelude::*;
 use serde_json::json;
 
-use super::{FromArgs, KeyArg, PointArgs, URL_HELP, block_on, check_covered};
+use super::{FromArgs, KeyArg, PointArgs, URL_HELP, block_on, check_covered, warn_unless_compared};
 use crate::common::Usage;
 use crate::ledger::progress;
 use crate::ledger::times::{self, Moment, date};
@@ -97,11 +97,14 @@ pub fn run(args: Args) -> Result<()> {
         cluster = Some((file, id));
     }
     let (repository, catalog) = block_on(args.from.open())?;
-    // The cluster file has a series even if `init` was given none. That must not waive its checks.
-    if let (false, Some(Moment::At(at))) = (is_named, &point.at) {
-        point.series.take_if(|id| catalog.covering(*at).is_ok_and(|it| it.id == *id));
-    }
-    let (series, at) = point.find(catalog)?;
+    let (series, at) = match &point {
+        // The cluster file has a series even if `init` was given none. That must not waive its checks.
+        &PointArgs { at: Some(Moment::At(at)), series: Some(ref id) } if !is_named => {
+            (catalog.recorded(id, at)?.clone(), at)
+        }
+        point => point.find(catalog)?,
+    };
+    warn_unless_compared(&series);
     let restore = Restore { repository, series, at };
     let (fingerprint, next) = if let Some((cluster, node)) = cluster {
         let folder = cluster.locate(&cluster.nodes[usize::from(node)].data_dir);

@@ -48,7 +48,7 @@ fn a_step_is_booked_and_shown_everywhere_and_the_clock_command_subtracts_it() {
     assert!(rest.lines().next().unwrap().parse::<f64>().unwrap() > 3_599.0);
     let clock = cluster.run("clock --json").json();
     let [ledger, source] =
-        ["agreed", "source_time"].map(|it| clock[it]["latest"].as_i64().unwrap());
+        ["agreed", "source_time"].map(|it| crate::harness::nanos(&clock[it]["latest"]));
     let system = meridian_timekeeper::system_time().as_nanos();
     assert!((ledger - system).abs() < 60_000_000_000, "{clock}");
     assert!((ledger - source - HOUR_MS * 1_000_000).abs() < 1_000_000_000, "{clock}");
