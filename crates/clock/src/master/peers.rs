@@ -13,7 +13,7 @@ use crate::{Drift, Estimate, Quorums};
 
 /// For how long after it was asked for a report counts.
 const FRESH: Span = Span::from_secs(1);
-const FRESH_FROM_AFAR: Span = Span::from_secs(3);
+pub(super) const FRESH_FROM_AFAR: Span = Span::from_secs(3);
 /// A slower answer from our own region says too little of its clock.
 const ROUND_TRIP_MAX: Span = Span::from_millis(40);
 

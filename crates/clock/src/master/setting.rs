@@ -11,7 +11,7 @@ use super::line::Line;
 use super::peers::Region;
 use super::source::UNSEEN_MAX;
 use super::{AHEAD, Master, NEAR, Stage, is_near};
-use crate::agreement::agreed_offset;
+use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow, overlap};
 use crate::message::{Report, Witness};
 use crate::planted::Mistake;
@@ -180,6 +180,12 @@ impl Master {
             let offsets = witnesses.iter().map(|it| it.1);
             let offset = offsets.min_by_key(|&it| (!is_shared(it), !is_like_ours(it), it.abs()))?;
             let is_expected = (is_shared(offset) || is_like_ours(offset)) && !have_parted;
+            // One that may be a liar only bears our own offset out.
+            let offset = if !is_shared(offset) && is_like_ours(offset) {
+                self.source.offset
+            } else {
+                offset
+            };
             let followed = ours.reports.iter().filter(|it| it.witness.is_some());
             let proposal = self.follow(source.shifted(offset), offset, now).after(followed, NEAR);
             return Some((proposal, is_expected));
@@ -251,10 +257,10 @@ impl Master {
         let others = ours.reports.split_last().map_or(&[][..], |it| it.1);
         let wishes: Vec<_> = others.iter().filter_map(|it| it.wish).chain([wish]).collect();
         let is_from_source = source.is_some() && by <= Span::ZERO;
-        let shared = wishes.iter().filter(|&&it| gap(it, wish).is_none()).count();
+        let agreed = agreed_by(ours.liars.max(wishes.len() / 2) + 1, &wishes);
         // Liars could give us any time below the honest ones, so a source yields only to a median.
         let needed = if is_from_source { 2 * ours.liars + 1 } else { 0 }.max(ours.quorums.time);
-        let time = if is_from_source && shared >= ours.quorums.time {
+        let time = if is_from_source && agreed.is_some_and(|it| gap(it, wish).is_none()) {
             wish
         } else {
             let chosen = highest_honest(wishes.iter().map(|it| it.middle()), ours.liars);

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span};
 
+use super::peers::FRESH_FROM_AFAR;
 use crate::estimate::{is_narrow, overlap};
 use crate::{Drift, Estimate};
 
@@ -130,7 +131,7 @@ impl Source {
     }
 
     pub fn is_stepping(&self, now: Monotonic) -> bool {
-        self.stepped.is_some_and(|at| (at..at + APART_MAX).contains(&now))
+        self.stepped.is_some_and(|at| (at..at + APART_MAX + FRESH_FROM_AFAR).contains(&now))
     }
 
     /// Without the offset.

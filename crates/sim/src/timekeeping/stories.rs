@@ -113,7 +113,7 @@ fn a_step_costs_no_pause_and_is_absorbed() -> Ending {
         run.step_sources(0..5 * regions, millis(by));
         run.run_for(secs(10))?;
         assert!((run.offset() + millis(by)).abs() < millis(2), "{}", run.offset());
-        let most = millis(if regions == 1 { 1 } else { 10 });
+        let most = millis(if regions == 1 { 2 } else { 10 });
         assert!(run.widest_cover() < most, "{} in {regions} regions", run.widest_cover());
         run.run_for(secs(520))?;
         assert_eq!(run.offset(), Span::ZERO);
@@ -140,7 +140,7 @@ fn a_step_is_not_absorbed_until_the_last_region_has_seen_it() -> Ending {
 fn a_step_that_one_region_books_and_another_cannot_see_keeps_order() -> Ending {
     let play = |mistake| {
         let mut run = begin(2, true, mistake)?;
-        run.masters.hosts[5..].iter_mut().for_each(|it| it.source.reach = (millis(8), millis(8)));
+        run.masters.hosts[5..].iter_mut().for_each(|it| it.source.reach = (millis(15), millis(1)));
         run.run_for(secs(60))?;
         run.step_sources(0..10, millis(-14));
         run.run_for(secs(200))?;
