@@ -31,6 +31,12 @@ impl TimeOrder {
             && self.clock.is_ok_and(|own| own.latest <= self.proved_past(turn) + AHEAD_MAX)
     }
 
+    /// As the front.
+    #[inline]
+    pub fn first_stamp(&self, turn: &Turn, own: Interval) -> Timestamp {
+        if self.keeps_floor(turn) { own.latest.max(self.proved.time()) } else { own.latest }
+    }
+
     pub fn pause_haste(&mut self, turn: &Turn, pause: Span) {
         self.haste_after = self.haste_after.max(turn.now + pause);
     }

@@ -221,7 +221,7 @@ impl Front {
         if let Some(at) = past {
             self.start(lane, id, at);
         } else if is_hasty {
-            self.stamp(lane, id, own.latest.max(lane.order.proved.time()));
+            self.stamp(lane, id, lane.order.first_stamp(&lane.turn, own));
         } else if lane.order.needs_second_clock(&lane.turn) && is_ordered_by_clocks {
             self.witnesses.enqueue_transfer(lane, id);
         } else if lane.order.needs_second_clock(&lane.turn) {

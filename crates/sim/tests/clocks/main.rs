@@ -24,7 +24,7 @@ mod wrong_times;
 
 use bank::{Bank, ms, read};
 use meridian_engine::Load;
-use meridian_engine::Safeguard::{Floor, FreshReading};
+use meridian_engine::Safeguard::{Cover, Floor, FreshReading};
 use meridian_model::*;
 use meridian_sim::{Check, Cut, Fault, Options, Shape, Violation, World};
 use meridian_time::{Span, Timestamp};
@@ -247,12 +247,11 @@ fn the_oracle_sees_a_wrong_order_if_the_masters_follow_a_step() -> Result<(), Vi
     let options = Options { without: Some("slewing".parse().unwrap()), ..Options::default() };
     let mut world = World::new(Shape::default(), 1, options);
     world.run_for(ms(5_000))?;
-    world.remove_safeguard(Floor);
-    for _ in 0..2 {
-        world.ask(Endpoint { node: 0, lane: 0 }, Request::Now);
-        world.run_for(ms(100))?;
-        world.inject(Fault::StepSources { offset: ms(-3_000), within: Span::ZERO });
-        world.run_for(ms(1_000))?;
+    [Floor, Cover].into_iter().for_each(|it| world.remove_safeguard(it));
+    world.inject(Fault::StepSources { offset: ms(-4), within: Span::ZERO });
+    for turn in 0..3_000 {
+        world.ask(Endpoint { node: turn % 3, lane: 0 }, Request::Now);
+        world.run_for(Span::from_micros(100))?;
     }
     assert_eq!(world.judge_timing().unwrap_err().check, Check::Ordered);
     Ok(())

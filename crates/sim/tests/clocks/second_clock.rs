@@ -24,6 +24,9 @@ fn a_participant_that_has_moved_to_the_fronts_machine_is_no_second_clock() -> Re
     }
     world.run_for(Span::from_secs(1))?;
 
+    // A front is hasty only if it has lately heard the time from another machine.
+    world.ask(front, Request::Now);
+    world.run_for(Span::from_millis(25))?;
     // The payee's leader resigns, and the front, whose clock falls behind, has yet to hear of it.
     let length = Span::from_secs(1);
     world.inject(Fault::Stop { node: leaver, notice: length, length });

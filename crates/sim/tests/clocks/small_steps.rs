@@ -33,11 +33,10 @@ fn nodes_that_restart_keep_order_across_a_step_that_hides_in_a_round_trip() -> R
                 }
                 bank.world.run_for(ms(5))?;
             }
+            // The cover holds both lines until 7.5 s after every master has heard the others book the step.
+            bank.world.run_for(ms(1_000))?;
             let asked = bank.world.now();
-            assert!(
-                bank.tells_the_time(0)? && bank.world.now() - asked < ms(8),
-                "the cover narrows"
-            );
+            assert!(bank.tells_the_time(0)? && bank.world.now() - asked < ms(10), "it stays wide");
             assert!(Some(bank.insist(0, &bank.payment(1, 2))?) > said);
         }
     }

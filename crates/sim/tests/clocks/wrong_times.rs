@@ -159,10 +159,10 @@ fn known_bug_masters_that_follow_one_wrong_source_give_a_wrong_time() {
 fn known_bug_regions_whose_servers_smear_a_leap_second_differently_are_misordered() {
     let shape = Shape { regions: 3, nodes: 9, ..Shape::default() };
     let mut bank = Bank::open(shape, None).unwrap();
-    for stair in 1..=240 {
+    for stair in 1..=480 {
         bank.step_regions(&[0], Span::from_micros(-35) * stair, ms(250) * stair);
     }
-    assert!(stays_in_order(&mut bank, &[1, 0], ms(60_000)), "time goes back");
+    assert!(stays_in_order(&mut bank, &[1, 0], ms(120_000)), "time goes back");
 }
 
 /// As when a node has missed a step, but node 2 hears its masters, which have yet to step.
