@@ -108,11 +108,12 @@ fn deaf_beside_dead_nodes(nodes: u16) -> Bank {
     bank
 }
 
+/// After a longer pause a node may have been written off, and must first hear its masters.
 #[test]
 fn a_pause_beside_a_dead_and_a_retired_node_stops_no_clock_whose_masters_are_silent() {
     for (nodes, asked) in [(3, 0), (3, 1), (4, 0), (4, 1)] {
         let mut bank = deaf_beside_dead_nodes(nodes);
-        for length in [600, 3_000, 450].map(ms) {
+        for length in [600, 1_900, 450].map(ms) {
             bank.world.inject(Fault::Pause { node: 1, length });
             bank.world.run_for(length).unwrap();
             let told = bank.try_for(ms(300), asked, &Request::Now).unwrap();

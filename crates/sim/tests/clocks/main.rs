@@ -24,7 +24,7 @@ mod wrong_times;
 
 use bank::{Bank, ms, read};
 use meridian_engine::Load;
-use meridian_engine::Safeguard::{Cover, Floor, FreshReading};
+use meridian_engine::Safeguard::{Floor, FreshReading};
 use meridian_model::*;
 use meridian_sim::{Check, Cut, Fault, Options, Shape, Violation, World};
 use meridian_time::{Span, Timestamp};
@@ -243,16 +243,20 @@ fn a_clock_that_is_wrong_before_and_after_its_witness_puts_no_future_time_in_a_l
 }
 
 #[test]
-fn the_oracle_sees_a_wrong_order_if_the_masters_follow_a_step() -> Result<(), Violation> {
-    let options = Options { without: Some("slewing".parse().unwrap()), ..Options::default() };
+fn the_oracle_sees_a_wrong_order_although_every_clock_holds_its_masters_time() -> Result<(), Violation> {
+    let options = Options { without: Some("ceiling".parse().unwrap()), ..Options::default() };
     let mut world = World::new(Shape::default(), 1, options);
     world.run_for(ms(5_000))?;
-    [Floor, Cover].into_iter().for_each(|it| world.remove_safeguard(it));
-    world.inject(Fault::StepSources { offset: ms(-4), within: Span::ZERO });
-    for turn in 0..3_000 {
-        world.ask(Endpoint { node: turn % 3, lane: 0 }, Request::Now);
-        world.run_for(Span::from_micros(100))?;
+    world.remove_safeguard(Floor);
+    world.ask(Endpoint { node: 0, lane: 0 }, Request::Now);
+    world.run_for(ms(100))?;
+    world.inject(Fault::StepSources { offset: ms(-60_000), within: Span::ZERO });
+    for master in 0..5 {
+        world.inject(Fault::RestartMaster { region: 0, master, reboots: true });
     }
+    world.run_for(ms(20_000))?;
+    world.ask(Endpoint { node: 0, lane: 0 }, Request::Now);
+    world.run_for(ms(100))?;
     assert_eq!(world.judge_timing().unwrap_err().check, Check::Ordered);
     Ok(())
 }
