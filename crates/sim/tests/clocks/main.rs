@@ -243,17 +243,20 @@ fn a_clock_that_is_wrong_before_and_after_its_witness_puts_no_future_time_in_a_l
 }
 
 #[test]
-fn the_oracle_sees_a_wrong_order_if_the_masters_follow_a_step() -> Result<(), Violation> {
-    let options = Options { without: Some("slewing".parse().unwrap()), ..Options::default() };
+fn the_oracle_sees_a_wrong_order_although_every_clock_holds_its_masters_time() -> Result<(), Violation> {
+    let options = Options { without: Some("ceiling".parse().unwrap()), ..Options::default() };
     let mut world = World::new(Shape::default(), 1, options);
     world.run_for(ms(5_000))?;
     world.remove_safeguard(Floor);
-    for _ in 0..2 {
-        world.ask(Endpoint { node: 0, lane: 0 }, Request::Now);
-        world.run_for(ms(100))?;
-        world.inject(Fault::StepSources { offset: ms(-3_000), within: Span::ZERO });
-        world.run_for(ms(1_000))?;
+    world.ask(Endpoint { node: 0, lane: 0 }, Request::Now);
+    world.run_for(ms(100))?;
+    world.inject(Fault::StepSources { offset: ms(-60_000), within: Span::ZERO });
+    for master in 0..5 {
+        world.inject(Fault::RestartMaster { region: 0, master, reboots: true });
     }
+    world.run_for(ms(20_000))?;
+    world.ask(Endpoint { node: 0, lane: 0 }, Request::Now);
+    world.run_for(ms(100))?;
     assert_eq!(world.judge_timing().unwrap_err().check, Check::Ordered);
     Ok(())
 }
