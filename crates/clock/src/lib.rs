@@ -18,6 +18,7 @@ mod oscillator;
 pub mod planted;
 pub mod protection;
 mod quorums;
+mod recent;
 pub mod reminders;
 mod requests;
 mod signed;

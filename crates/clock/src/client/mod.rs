@@ -23,9 +23,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::agreement::{Agreement, SOURCES_MAX, agree, agreed_by, agreed_offset};
-use crate::estimate::gap;
+use crate::estimate::{gap, is_narrow};
 use crate::ntp::{Dropped, Key, Reject};
 use crate::planted::{Mistake, Planted};
+use crate::recent::{APART_MAX, Recent};
 use crate::{Drift, Estimate, Quorums};
 pub use agreed::{Agreed, Reading};
 pub use diagnostics::{Diagnostics, Doubt, SourceDiagnostics};
@@ -126,6 +127,8 @@ pub struct Client {
     sources: Vec<Source>,
     rng: SmallRng,
     agreed: Option<Agreed>,
+    /// With far regions, its own agreements. They keep order even if all masters turn to one small lie.
+    recent: Recent,
     checked_at: Monotonic,
     /// The highest counter reading seen since the last resync.
     counter: Monotonic,
@@ -146,6 +149,7 @@ impl Client {
         Self {
             rng: SmallRng::seed_from_u64(options.seed),
             agreed: None,
+            recent: Recent::default(),
             checked_at: NEVER,
             counter: now,
             next_source: sources.len(),
@@ -241,6 +245,7 @@ impl Client {
     /// contradict it. It refuses until its masters answer again.
     pub fn resync(&mut self, now: Monotonic) {
         self.resyncs += 1;
+        self.recent = Recent::default();
         (self.agreed, self.checked_at, self.counter) = (None, NEVER, now);
         self.sources.iter_mut().for_each(Source::forget);
         self.next_source = self.sources.len();
@@ -299,6 +304,10 @@ impl Client {
     fn adopt(&mut self, mut interval: Interval, cover: Interval, now: Monotonic) {
         let first_asked = self.sources.iter().filter_map(Source::first_asked).min();
         let mut expires = first_asked.unwrap_or(NEVER) + SAMPLE_LIFE;
+        if self.read(now).is_err() {
+            // A jump of the counter may hide in an agreement that is too wide to serve.
+            self.recent = Recent::default();
+        }
         if let Some((last, reading)) = self.agreed.zip(self.read(now).ok())
             && self.is_only_slower(reading.interval, interval)
         {
@@ -308,7 +317,11 @@ impl Client {
             (interval, expires) = (reading.interval, expires.min(last.expires));
         }
         let fresh = if self.needs_covers() { self.options.window() + FRESH } else { Span::MAX };
-        let (cover, stale_from) = (cover.hull(interval), now + fresh);
+        if self.options.has_far_regions && self.needs_covers() && is_narrow(interval) {
+            self.recent.add(interval, now);
+        }
+        let cover = self.recent.around(cover.hull(interval), now - APART_MAX - fresh, now);
+        let stale_from = now + fresh;
         let heard = self.sources.iter().filter(|it| it.first_asked().is_some());
         let offsets = heard.filter_map(|it| Some(it.last_time()?.offset));
         self.agreed = Some(Agreed {

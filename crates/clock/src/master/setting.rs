@@ -81,7 +81,7 @@ impl Master {
         self.source.set_offset(proposal.offset, proposal.spread);
         if let Some(far) = proposal.far.filter(|_| self.has_served()) {
             // Our source may have just taken a step that theirs has yet to.
-            self.source.keep_covered(far.project(now), now);
+            self.source.recent.add(far.project(now), now);
         }
         (self.ceiling, self.is_witness) = (self.ceiling.max(time + AHEAD), !proposal.is_restart);
         (self.proposal, self.wish, self.is_released) = (None, None, false);

@@ -4,25 +4,18 @@
 //! source's interval shows no contradiction. So one master may book a step that another follows unawares,
 //! and two that both book it get slightly different offsets. The wider intervals here allow for both.
 
-use std::collections::VecDeque;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span};
 
 use super::peers::FRESH_FROM_AFAR;
 use crate::estimate::{is_narrow, overlap};
+use crate::recent::{APART_MAX, Recent};
 use crate::{Drift, Estimate};
 
 /// Every master that serves sees a larger step.
 pub const UNSEEN_MAX: Span = Span::from_nanos(4 * ERROR_BOUND_MAX.as_nanos());
-/// Sources step within 5 s of each other, and a master hears of that a poll later.
-const APART_MAX: Span = Span::from_millis(5_600);
-/// That, and the longest for which a node goes by a cover.
-const KEPT: Span = Span::from_secs(14);
 /// A source that merely runs at a wrong rate seems to take steps up to this.
 const SLIP_MAX: Span = Span::from_millis(1);
-/// Samples are merged for so long, which bounds their number.
-const SLICE: Span = Span::from_millis(250);
 /// A master that has not heard its source for this long says so.
 const LOST_AFTER: Span = Span::from_millis(1_500);
 
@@ -40,8 +33,8 @@ pub(super) struct Source {
     others: (Span, Span),
     /// How far the offset may be from that of a master which has booked the same steps.
     doubt: Span,
-    /// What it has lately said, plus any of those offsets. Oldest first.
-    recent: VecDeque<Estimate>,
+    /// What it has lately said, plus any of those offsets.
+    pub recent: Recent,
 }
 
 impl Source {
@@ -69,7 +62,7 @@ impl Source {
             ..sample
         });
         self.last_width = said.width();
-        self.keep_covered(said.shifted(self.others.0).hull(said.shifted(self.others.1)), now);
+        self.recent.add(said.shifted(self.others.0).hull(said.shifted(self.others.1)), now);
         step
     }
 
@@ -115,21 +108,6 @@ impl Source {
             (shrunk(self.offset), (shrunk(self.others.0), shrunk(self.others.1)));
     }
 
-    /// The cover holds `time` for the next few seconds.
-    pub fn keep_covered(&mut self, time: Interval, now: Monotonic) {
-        self.recent.retain(|it| (Span::ZERO..=KEPT + SLICE).contains(&(now - it.at)));
-        match self.recent.back_mut() {
-            Some(slice) if now - slice.at < SLICE => {
-                let then = Estimate { at: now, interval: time, ..*slice }.project(slice.at);
-                slice.interval = slice.interval.hull(then);
-            }
-            _ => {
-                let drift = Drift::UNDER_SERVERS;
-                self.recent.push_back(Estimate { at: now, interval: time, drift });
-            }
-        }
-    }
-
     pub fn is_stepping(&self, now: Monotonic) -> bool {
         self.stepped.is_some_and(|at| (at..at + APART_MAX + FRESH_FROM_AFAR).contains(&now))
     }
@@ -150,9 +128,8 @@ impl Source {
     /// While the source is lost, other masters may slew after a step that this one has missed.
     pub fn cover(&self, used_for: Span, now: Monotonic) -> Option<Interval> {
         let slewed = Estimate { drift: Drift::UNDER_MASTERS, ..self.known? }.project(now);
-        let since = self.known?.at - APART_MAX - used_for - SLICE;
-        let recent = self.recent.iter().filter(|it| it.at >= since).map(|it| it.project(now));
-        Some(recent.fold(slewed.shifted(self.offset), Interval::hull))
+        let since = self.known?.at - APART_MAX - used_for;
+        Some(self.recent.around(slewed.shifted(self.offset), since, now))
     }
 
     /// See [`Report::blindness`](crate::message::Report::blindness).
