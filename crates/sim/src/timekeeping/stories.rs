@@ -141,7 +141,10 @@ fn a_step_that_one_region_books_and_another_cannot_see_keeps_order() -> Ending {
     let play = |mistake| {
         let mut run = begin(2, true, mistake)?;
         run.masters.hosts[5..].iter_mut().for_each(|it| it.source.reach = (millis(15), millis(1)));
- run.run_for(secs(200))?;
+        // So that they forget how narrow their sources were.
+        run.reboot(5..10);
+        run.run_for(secs(60))?;
+        run.longest_refusal = Span::ZERO;
         run.step_sources(0..10, millis(-14));
         run.run_for(secs(200))?;
         assert!(run.offset() == Span::ZERO || mistake.is_some(), "{}", run.offset());
