@@ -116,8 +116,6 @@ pub struct Shape {
     pub liars: usize,
     /// ...and these.
     pub more_masters: usize,
-    /// Whether nodes order by a majority of the regions.
-    pub far_quorum: bool,
     /// Whether the nodes do without the masters' memory.
     pub stock_masters: bool,
     /// The width of a source's interval.
@@ -158,7 +156,6 @@ impl Default for Shape {
             liars: 2,
             stock_masters: false,
             more_masters: 0,
-            far_quorum: false,
             clock_width: millis(1),
             lan_delay: micros(100),
             wan_delay: millis(30),
@@ -214,7 +211,6 @@ impl Shape {
             liars: dice.pick(&[1, 2, 2]),
             stock_masters: false,
             more_masters: 0,
-            far_quorum: false,
             clock_width: dice.scaled(micros(50), millis(16)),
             lan_delay: dice.scaled(micros(20), millis(1)),
             wan_delay: dice.pick(&[millis(2), millis(10), millis(30)]),

@@ -16,7 +16,6 @@
 
 mod agreed;
 mod diagnostics;
-mod far;
 mod source;
 
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
@@ -31,7 +30,6 @@ use crate::recent::{APART_MAX, Recent};
 use crate::{Drift, Estimate, Quorums};
 pub use agreed::{Agreed, Reading};
 pub use diagnostics::{Diagnostics, Doubt, SourceDiagnostics};
-pub use far::far_quorum;
 use source::Source;
 
 /// Nothing rests on a sample for longer than this after it was asked for.

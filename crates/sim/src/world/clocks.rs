@@ -58,8 +58,6 @@ enum Taint {
 
 pub struct NodeClock {
     pub(super) client: Client,
-    /// For the other regions, in turn from the next.
-    far: Vec<Client>,
     wake: Timestamp,
     taint: Taint,
 }
@@ -85,12 +83,7 @@ impl World {
         client.planted = Planted(self.options.mistake());
         let broken = self.now <= self.machines[self.machine_of(node)].broken_until;
         let taint = if broken { self.fresh_taint() } else { Taint::None };
-        let mut far = vec![];
-        for _ in (1..self.shape.regions).filter(|_| self.shape.far_quorum).collect::<Vec<_>>() {
-            let options = ClientOptions { poll: secs(1), window_polls: 4, ..self.clock_options() };
-            far.push(Client::new(options, self.counter(node)));
-        }
-        NodeClock { client, far, wake: Timestamp::MAX, taint }
+        NodeClock { client, wake: Timestamp::MAX, taint }
     }
 
     fn fresh_taint(&self) -> Taint {
@@ -191,13 +184,7 @@ impl World {
 
     fn reading(&self, node: NodeId) -> Option<Result<client::Reading, ClockRefusal>> {
         let clock = &self.nodes[usize::from(node)].process.as_ref()?.clock;
-        let by_regions = |it: client::Reading| match &clock.far[..] {
-            [] => Ok(it),
-            far => client::far_quorum(it.interval, far, self.counter(node))
-                .map(|cover| client::Reading { cover, ..it })
-                .ok_or(ClockRefusal::Unsynchronised),
-        };
-        Some(clock.client.read(self.counter(node)).and_then(by_regions).map(|it| {
+        Some(clock.client.read(self.counter(node)).map(|it| {
             let [interval, cover] = [it.interval, it.cover].map(|it| self.deluded(node, it));
             client::Reading { interval, cover, ..it }
         }))
@@ -280,11 +267,7 @@ impl World {
 
     pub(super) fn take_time_answer(&mut self, node: NodeId, master: usize, answer: &[u8]) {
         let (counter, now) = (self.counter(node), self.now);
-        let each = self.shape.masters();
         let clock = &mut self.process(node).clock;
-        if let Some(far) = (master / each).checked_sub(1) {
-            return clock.far[far].receive(Some(master % each), answer, counter, counter);
-        }
         let before = clock.client.agreed();
         clock.client.receive(Some(master), answer, counter, counter);
         if matches!(clock.taint, Taint::Samples(sound_from) if now > sound_from)
@@ -297,13 +280,6 @@ impl World {
 
     pub(super) fn poll_masters(&mut self, node: NodeId) {
         let (counter, now) = (self.counter(node), self.now);
-        for far in 0..self.process(node).clock.far.len() {
-            while let Some((master, request)) =
-                self.process(node).clock.far[far].poll_transmit(counter)
-            {
-                self.ask_master(node, (far + 1) * self.shape.masters() + master, request);
-            }
-        }
         let mended = now > self.machines[self.machine_of(node)].broken_until;
         while let Some((master, request)) = self.process(node).clock.client.poll_transmit(counter) {
             let clock = &mut self.process(node).clock;

@@ -125,9 +125,6 @@ impl World {
 
     pub(super) fn ask_master(&mut self, node: NodeId, master: usize, question: Vec<u8>) {
         let (mut there, mut back) = (self.lan_delay(), self.lan_delay());
-        if master >= self.shape.masters() {
-            (there, back) = (there + self.shape.wan_delay, back + self.shape.wan_delay);
-        }
         let (lag, until) = self.nodes[usize::from(node)].time_lag;
         if self.now < until {
             *(if lag < Span::ZERO { &mut back } else { &mut there }) += lag.abs();
@@ -146,11 +143,7 @@ impl World {
         if self.dice.percent(weather.delayed) {
             back += self.dice.up_to(weather.delay);
         }
-        let (each, own) =
-            (self.shape.masters(), usize::from(self.topology.nodes[usize::from(node)].region));
-        let host = self
-            .masters
-            .host((own + master / each) % usize::from(self.shape.regions), master % each);
+        let host = self.masters.host(self.topology.nodes[usize::from(node)].region.into(), master);
         let answer = self.masters_now().ask(host, question, node.into());
         if let Some(answer) = answer.filter(|_| !self.dice.percent(weather.lost)) {
             for _ in 0..1 + usize::from(self.dice.percent(weather.repeated)) {

@@ -5,7 +5,6 @@ mod client_timestamps;
 mod dead_masters;
 mod dead_node;
 mod far_ahead;
-mod far_quorum;
 mod frozen;
 mod isolated_minority;
 mod leaps;
