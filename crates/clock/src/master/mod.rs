@@ -226,13 +226,14 @@ impl Master {
         if self.planted.is(Mistake::NoQuiet) {
             self.quiet_from = now;
         }
-        if self.planted.is(Mistake::TrustsOffset) {
-            self.source.set_offset(self.source.offset, Default::default());
-        }
+
         let regions = self.regions(now);
         match self.live_line(now) {
             Some(line) => self.steer(line, &regions, elapsed.clamp(Span::ZERO, AHEAD), now),
             None => self.seek_time(&regions, system_time, now),
+        }
+        if self.planted.is(Mistake::TrustsOffset) {
+            self.source.set_offset(self.source.offset, Default::default());
         }
         let (region, me) = (self.region(), self.options.me);
         let is_serving = self.status(now).stage == Stage::Serving;

@@ -10,7 +10,7 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use super::line::Line;
 use super::peers::Region;
 use super::source::UNSEEN_MAX;
-use super::{AHEAD, Master, NEAR, Stage, is_near};
+use super::{AHEAD, Master, NEAR, QUIET, Stage, is_near};
 use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow, overlap};
 use crate::message::{Report, Witness};
@@ -22,6 +22,7 @@ const PATIENCE: Span = Span::from_millis(500);
 /// A proposal outlives its grounds by so much, since the first master that takes it changes them.
 const PROPOSAL_KEPT: Span = Span::from_millis(500);
 /// A time that is no further below the floor is waited for, so that no offset is booked.
+/// A master with an empty disk has owed no silence, so it waits that much longer.
 const WAIT_MAX: Span = Span::from_secs(6);
 
 #[derive(Clone, Copy, Debug)]
@@ -133,8 +134,10 @@ impl Master {
         } else {
             match self.agree_to_restart(ours, far) {
                 Ok(floor) => self.restart(ours, floor?, system, now),
-                // A witness that we had no reason to expect may have a broken counter. Only our own floor would keep order.
-                Err(stage) => witness.filter(|_| far.is_empty()).map(|it| it.0).ok_or(stage),
+                // A witness that we had no reason to expect may have a broken counter. Without sources nothing can check it.
+                Err(stage) => {
+                    witness.filter(|_| !self.options.has_source).map(|it| it.0).ok_or(stage)
+                }
             }
         }
     }
@@ -247,7 +250,7 @@ impl Master {
         let by = floor - own.middle();
         let wish = if by <= Span::ZERO {
             own
-        } else if by <= WAIT_MAX {
+        } else if by <= WAIT_MAX + QUIET * i64::from(!self.has_served()) {
             return Err(Stage::BelowFloor { by });
         } else {
             self.floor_wished.take_if(|it| it.0 != floor || it.1 > now);

@@ -195,6 +195,11 @@ fn a_master_that_reboots_beside_a_dead_one_follows_the_third() -> Ending {
         run.masters.hosts[1].files = old;
         run.reboot([1]);
         run.run_for(secs(14))?;
+        if step != 0 {
+            // To the one that rebooted, the third looks like a master with a broken counter.
+            assert_eq!(run.stage(1), Stage::TooFewToRestart { region: 0 });
+            run.masters.release();
+        }
         run.recover_within(secs(1))?;
         assert!(run.longest_refusal < secs(6), "{}", run.longest_refusal);
     }
