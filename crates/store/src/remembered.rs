@@ -58,6 +58,7 @@ pub struct Remembered {
     stopped_for: u32,
     whole_at: Count,
     whole_at_start: u64,
+    has_saved_more: bool,
     /// Answers to earlier rounds were for another process, and may be from before a restore.
     first_round: u64,
     round: u64,
@@ -83,6 +84,7 @@ impl Remembered {
             stopped_for: 0,
             whole_at: count(WHOLE_AT + u32::from(me), nanos(saved.whole_at)),
             whole_at_start: nanos(saved.whole_at),
+            has_saved_more: false,
             first_round: random >> 1,
             round: random >> 1,
             asked_at: None,
@@ -122,6 +124,7 @@ impl Remembered {
     }
 
     pub fn note_saved(&mut self, proof: ProvedPast) {
+        self.has_saved_more |= nanos(proof.whole_at) > self.whole_at.own;
         self.whole_at.own = self.whole_at.own.max(nanos(proof.whole_at));
     }
 
@@ -155,8 +158,13 @@ impl Remembered {
         let period = if has_all && !is_in_doubt { TELLING } else { ASKING };
         let unasked = self.asked_at.map(|then| now - then);
         let is_early = !self.is_due && unasked.is_some_and(|it| (Span::ZERO..period).contains(&it));
-        if is_early || masters == 0 {
+        let is_news = std::mem::take(&mut self.has_saved_more);
+        if masters == 0 {
             return None;
+        } else if is_early {
+            // A disk that is put back by less than this delay goes unnoticed.
+            let Count { id, own: count, .. } = self.whole_at;
+            return is_news.then(|| vec![Reminder { id, count, round: self.round }]);
         }
         let round = self.round + 1;
         (self.round, self.asked_at, self.is_due) = (round, Some(now), false);
@@ -319,6 +327,15 @@ mod tests {
             assert_eq!(it.rollback_evidence(false).may_be_rewound, is_rewound);
             assert_eq!(it.has_caught_up(), has_caught_up);
         }
+    }
+
+    #[test]
+    fn what_has_been_saved_is_told_at_once() {
+        let mut it = start(&["a"], 0);
+        let [_, first, _] = ask(&mut it, Span::ZERO);
+        it.note_saved(whole_at(9));
+        assert_eq!(it.reminders(Monotonic::ZERO), Some(vec![Reminder { count: 9, ..first }]));
+        assert_eq!(it.reminders(Monotonic::ZERO), None);
     }
 
     #[test]

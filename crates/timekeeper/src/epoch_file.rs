@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use meridian_clock::reminders::{RECORD_BYTES, Record};
 
-/// Between two syncs. Every node changes a record each second, and the disk may have a node's log too.
+/// Between two syncs. Every node changes a record five times a second, and the disk may have a node's log too.
 const PERIOD: Duration = Duration::from_millis(500);
 
 /// Adds what the file holds to `memory`. Another thread writes each record that is sent, so a slow disk delays no answer.
