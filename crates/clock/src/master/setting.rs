@@ -245,9 +245,11 @@ impl Master {
         let source = self.source.time(now);
         let own = source.unwrap_or(Interval::point(system)).shifted(offset);
         let by = floor - own.middle();
+        // One with an empty disk has kept no silence, which the floor of a rebooted peer allows for.
+        let wait_max = if self.has_served() { WAIT_MAX } else { WAIT_MAX + super::QUIET };
         let wish = if by <= Span::ZERO {
             own
-        } else if by <= WAIT_MAX {
+        } else if by <= wait_max {
             return Err(Stage::BelowFloor { by });
         } else {
             self.floor_wished.take_if(|it| it.0 != floor || it.1 > now);
