@@ -23,6 +23,8 @@ In each, every node that takes part agrees with the others. Only a third party c
 The command tells the masters itself, since the named nodes' regions may have no node left (`ONLY_SURVIVORS_TELL`). Masters also save each disk's age now, which mends the third bug.
 A node used to leave out the master on its own machine and wait for `liars + 1` others. It now asks all and waits for a majority, since two others of five could both have missed what its own had heard.
 
+At first a node told its disk's age once a second. The story of the third bug then failed again as soon as nodes started faster: a voter was relieved 0.7 s after its snapshot. It is now told at each saving, five times a second.
+
 **The cost.** A node that is paused for over 3 s while most of its masters are dead no longer serves in holdover, and its replicas do not vote, until they return.
 
 **Wrong guesses.** Stopping the clock seemed enough. But Raft would go on without it, and commit what was under way at the pause, which a feed would then show. Stopping only the replicas leaves a sole voter, and the answers to resends.
@@ -37,7 +39,7 @@ In each row, every process that the old side can hear has the same disk and mess
 | A and the masters that B and C cannot reach are dead. B and C must go on: they are a majority of both. | Those are alive, and B and C were written off. The masters that they reach were cut off with them, or have lost their disks. | `NOT_COVERED`, `known_bug_live_voters_that_are_written_off…` |
 | A and the masters are dead for a few seconds, and B and C go on in holdover. | B and C are cut off from both, and were written off meanwhile. | `NEVER_AFTER_THE_COMMAND` |
 | A is dead, and nothing else happens. | B and C were frozen with their counters for the whole write-off. They confirm until they next hear their masters. | `FROZEN_COUNTER` |
-| B reboots beside a dead A, and is released. | B's volume was put back by less than 1.2 s, in which A and B confirmed a transfer that C missed. Or each master that had heard more is dead, or was on that volume. | `models/volume.pml`, `known_bug_a_release_of_a_volume…` |
+| B reboots beside a dead A, and is released. | B's volume was put back by less than 0.3 s, in which A and B confirmed a transfer that C missed. Or each master that had heard more is dead, or was on that volume. | `models/volume.pml`, `known_bug_a_release_of_a_volume…` |
 | A power cut on the day of a backup. | The nodes of bug 2 or 3 were put back to that day, and so was a majority of their masters, or those were off ever since. | `known_bug_written_off_voters_form…`, `known_bug_a_former_cluster…` |
 
-With three machines that each have a master, two written-off machines are the first row. Nothing can fence a live majority. Stock servers are masters that know nothing.
+With three machines that each have a master, two written-off machines are the first row. Nothing can fence a live majority.

@@ -2,7 +2,7 @@
  * Which nodes a census may do without.
  *
  * Any one node may have survived a write-off of all the others, or be the only one that was not restored. It has told
- * the masters of its own region of the newer cluster file, and they remember that unless they are stock NTP servers.
+ * the masters of its own region of the newer cluster file, and they speak for it unless the region has only one.
  * The others start with the old file, and node 0 takes a census. What must hold: that census never ends.
  *
  * Left out: how many masters must answer, which `old_file.pml` has, and masters that have all forgotten, for which

@@ -5,7 +5,7 @@
 //! for all of a lane's groups: what it has forgotten happened before that began.
 //!
 //! Masters remember the newest epoch that any node of their region has had. So it may do without a node whose masters
-//! know of no newer file, and without no other: see `models/unheard.pml`. Stock NTP servers remember nothing.
+//! know of no newer file, and without no other: see `models/unheard.pml`. A lone master is not gone by.
 //!
 //! Masters can lose their disks too. So it does without fewer than a third of the machines, and no group moves by a file
 //! until about five sixths have saved it. At least half must then have been restored to fool it: see `models/census.pml`.

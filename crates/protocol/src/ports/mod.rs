@@ -95,7 +95,7 @@ pub struct Config {
 pub struct RollbackEvidence {
     /// Of the cluster file, as far as its masters have heard. None until enough have answered.
     pub newest_epoch: Option<u32>,
-    /// Whether it has enough masters that remember anything, which stock NTP servers do not.
+    /// Whether its region has more than one master, so that their word may stand for a silent node.
     pub masters_remember: bool,
     /// A lane with an older file may have been written off. It is `u32::MAX` while the masters leave that in doubt.
     pub least_epoch: u32,

@@ -67,6 +67,8 @@ fn a_removed_voter_stands(options: Options) -> Ending {
     let mut story = Story::begin(3, 3, options)?;
     let [leader, other, removed] = story.nodes();
     let newcomer = story.replace(removed);
+    // A report by the old file would not count.
+    story.world.give_newest_file(other);
     assert!(story.wait_for(leader, Step::Removes(removed), secs(15))?);
     story.then(Fault::BackUp { node: leader });
     assert!(story.wait_for(leader, Step::CommitsChange, secs(1))?);

@@ -54,8 +54,7 @@ fn groups_with_no_replica_on_the_missing_node_serve_within_ten_seconds_of_a_powe
 }
 
 #[test]
-#[should_panic(expected = "groups that have all their replicas do not serve")]
-fn known_bug_three_missing_nodes_stop_all_groups_after_a_power_cut() {
+fn three_missing_nodes_stop_no_whole_group_after_a_power_cut() {
     let (mut story, missing) = (begin().unwrap(), [5, 8, 11]);
     assert!(story.pay(0, 2, secs(2)).unwrap());
     story.cut_power(&missing, Loss::Unsynced).unwrap();
@@ -139,16 +138,6 @@ fn a_dropped_voter_is_taken_back_although_a_file_with_other_spares_has_not_sprea
     assert_eq!(story.replica(a).unwrap().logged_epoch, 0);
     away.iter().for_each(|&node| story.start(node));
     story.end(&[])
-}
-
-/// The missing node has no replica, and is one machine of seven.
-#[test]
-#[should_panic(expected = "the group waits for a node that it has never been on")]
-fn known_bug_under_stock_servers_any_missing_node_stops_all_groups_after_a_power_cut() {
-    let mut story = Story::begin_in(one_group_among(7, true), Options::default()).unwrap();
-    assert!(!story.nodes::<3>().contains(&6));
-    story.cut_power(&[6], Loss::Unsynced).unwrap();
-    assert_does_not_wait_for(&story, 6);
 }
 
 /// The region is one machine of four, and has no replica of the group.

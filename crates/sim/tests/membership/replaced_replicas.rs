@@ -919,9 +919,3 @@ fn one_of_two_voters_waits_for_a_cluster_file_that_its_masters_know_of() -> Endi
     put_back_beside_a_twin(false, true, Loss::SinceBackup)?;
     put_back_beside_a_twin(false, true, Loss::Everything)
 }
-
-#[test]
-#[should_panic(expected = "check: One")]
-fn known_bug_one_of_two_voters_put_back_with_its_file_joins_a_twin_under_stock_servers() {
-    put_back_beside_a_twin(true, true, Loss::SinceBackup).unwrap();
-}

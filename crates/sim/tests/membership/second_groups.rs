@@ -114,8 +114,11 @@ fn voters_that_are_written_off_while_only_paused_form_no_second_group() -> Endin
 #[test]
 fn paused_voters_stay_fenced_while_a_minority_of_the_masters_has_forgotten() -> Ending {
     let (mut story, nodes) = write_off_live_voters(one_group_among(4, false), pause)?;
-    story.reboot_masters(0..5);
+    story.then(Fault::Pause { node: nodes[0], length: secs(6) });
+    story.then(Fault::Pause { node: 3, length: secs(6) });
+    story.reboot_masters(2..3);
     (0..2).for_each(|master| story.then(Fault::WipeMaster { region: 0, master }));
+    story.wait(secs(15))?;
     stay_fenced((story, nodes))
 }
 

@@ -74,18 +74,13 @@ fn a_log_that_ends_before_its_mark_is_not_trusted() -> Ending {
     story.end(&[])
 }
 
-/// A snapshot of the whole volume leaves no trace of being put back.
-#[test]
-#[should_panic(expected = "check: OneLog")]
-fn known_bug_a_trusted_disk_that_is_put_back_loses_a_transfer_under_stock_servers() {
-    forget_beside_a_dead_node(true, Loss::SinceBackup).unwrap();
-}
-
-/// As above, but B is released. It has run for `later` since the transfer, and then every master reboots.
-fn release_a_volume_that_was_put_back(stock_masters: bool, later: Span) -> Ending {
-    let mut story = Story::begin_in(one_group_among(3, stock_masters), Options::default())?;
+/// A and B confirm a transfer that C misses. A dies, and B is put back and released.
+/// It reaches no master for a second after the snapshot, runs for `later` after the transfer, and then every master reboots.
+fn release_a_volume_that_was_put_back(later: Span) -> Ending {
+    let mut story = Story::begin_in(one_group_among(3, false), Options::default())?;
     let [a, b, c] = story.nodes();
     story.then(Fault::BackUp { node: b });
+    story.then(Fault::SlowTime { node: b, lag: secs(1), length: secs(1) });
     story.part(&[c], &[a, b]);
     assert!(story.pay(a, 2, secs(2))?);
     story.wait(later)?;
@@ -100,20 +95,14 @@ fn release_a_volume_that_was_put_back(stock_masters: bool, later: Span) -> Endin
 
 #[test]
 fn masters_that_have_rebooted_still_refuse_the_release_of_an_old_volume() -> Ending {
-    release_a_volume_that_was_put_back(false, secs(2))
-}
-
-#[test]
-#[should_panic(expected = "check: OneLog")]
-fn known_bug_a_release_of_a_volume_that_was_put_back_loses_a_transfer_under_stock_servers() {
-    release_a_volume_that_was_put_back(true, Span::ZERO).unwrap();
+    release_a_volume_that_was_put_back(secs(2))
 }
 
 /// No master has heard from B since the snapshot.
 #[test]
 #[should_panic(expected = "check: OneLog")]
 fn known_bug_a_release_of_a_volume_that_was_put_back_by_a_moment_loses_a_transfer() {
-    release_a_volume_that_was_put_back(false, Span::ZERO).unwrap();
+    release_a_volume_that_was_put_back(Span::ZERO).unwrap();
 }
 
 /// B's power fails in the middle of a write, which it has not acknowledged.

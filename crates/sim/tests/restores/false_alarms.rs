@@ -1,6 +1,7 @@
 //! Pauses, freezes, jumps, steps and restarts look like a restore to a clock. No machine is restored here, so each must
 //! leave a group serving that has a voter down, with no operator.
 
+use meridian_clock::master::Stage;
 use meridian_model::NodeId;
 use meridian_sim::{Fault, Loss, Options, Shape, Sickness, Violation, World};
 use meridian_time::Span;
@@ -32,6 +33,17 @@ fn beside_a_dead_voter(
     story.start(dead);
     story.step(Span::ZERO);
     story.end(&[]).map(|()| rejoined)
+}
+
+/// They are silent for a while, so that no node still has a sample from before.
+fn await_rebooted_masters(story: &mut Story) -> Ending {
+    for seconds in 0..=15 {
+        if story.world.master_status(0, 0).is_some_and(|it| it.stage == Stage::Serving) {
+            return Ok(());
+        }
+        story.wait(secs(1))?;
+    }
+    panic!("the masters do not serve: {:?}", story.world.master_status(0, 0));
 }
 
 fn under_any_masters(trouble: impl Fn(&mut Story, Pair) -> Ending) -> Result<u64, Violation> {
@@ -121,7 +133,7 @@ fn a_pause_makes_no_replica_recover_whatever_the_masters_do() {
             story.wait(secs(2))?;
             story.reboot_masters(0..rebooted);
             story.silence_masters(2..2 + dead_after, secs(60));
-            Ok(())
+            if rebooted > 0 { await_rebooted_masters(story) } else { Ok(()) }
         });
     }
 }
@@ -223,7 +235,7 @@ fn a_restart_is_proved_although_all_masters_reboot_with_it() {
         story.step(secs(-1));
         story.wait(secs(5))?;
         story.restart_process(it.leader);
-        Ok(())
+        await_rebooted_masters(story)
     });
 }
 
