@@ -58,7 +58,7 @@ fn a_node_and_its_master_take_faults_together_and_come_back_from_a_power_cut() {
     cluster.run("fault node1 heal").succeeds();
     cluster.run("fault node1 freeze 1s").succeeds();
     assert_nothing_missed(traffic);
-    cluster.run("drain node0").fails(1, "");
+    cluster.run("drain node0").fails(2, "`liars = 1` needs 3");
 
     let (said, nodes) =
         (tells_a_time_above(&cluster, 0, Timestamp::ZERO), ["node0", "node1", "node2"]);
