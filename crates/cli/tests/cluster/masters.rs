@@ -152,6 +152,29 @@ fn a_restored_master_gives_up_the_leave_to_begin_time() {
     assert!(!cluster.folder().join("reference0.state.create").exists());
 }
 
+/// Each fault is one master's, and lasts until the power cut or comes just after it.
+#[test]
+fn no_lie_jump_or_flipped_bit_has_the_time_restart_a_year_ahead() {
+    let mut cluster = Cluster::start();
+    await_serving(&cluster, &ALL);
+    let said = tells_a_time_above(&cluster, 0, Timestamp::ZERO);
+    cluster.run("fault master0 lie 31536000s").succeeds();
+    cluster.run("fault master1 jump 31536000s").succeeds();
+    sleep(Duration::from_secs(4));
+    ALL.iter().for_each(|it| power_off(&mut cluster, it));
+    let path = cluster.fleet.cluster().ceiling_path("master2");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[8] ^= 0x20;
+    std::fs::write(path, bytes).unwrap();
+    ALL.iter().for_each(|it| cluster.fleet.start(it).unwrap());
+    eventually("it takes the fault", || {
+        cluster.run("fault master3 jump 31536000s").0.status.success()
+    });
+    await_serving(&cluster, &ALL);
+    let told = tells_a_time_above(&cluster, 0, said);
+    assert!(told < meridian_timekeeper::system_time() + Span::from_secs(30), "{told}");
+}
+
 #[test]
 fn a_master_that_cannot_write_its_disk_stops_no_payment() {
     let mut cluster = Cluster::start();

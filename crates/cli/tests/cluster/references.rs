@@ -3,10 +3,13 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use meridian_cluster::LocalLayout;
 use meridian_fleet::{Goal, Traffic, block_on};
 use meridian_time::Span;
+use meridian_timekeeper::Fault;
+use meridian_timekeeper::cluster::inject;
 
-use crate::harness::{Cluster, assert_sound, eventually};
+use crate::harness::{Cluster, assert_sound, eventually, small};
 use crate::masters::{ALL, await_serving, step_sources};
 use crate::steps::await_offset;
 
@@ -55,6 +58,54 @@ fn no_fault_of_one_references_clock_reaches_the_ledger() {
     assert!(!log(&cluster, "node0").contains("booked a step"));
 }
 
+/// Two then outvote the third, which to the masters is a step like any other.
+#[test]
+fn references_that_go_wrong_in_turn_misorder_nothing_and_stop_nothing() {
+    let cluster = Cluster::start_with(&far_apart());
+    let traffic = cluster.load_at(500, 10);
+    for fault in ["1 jump 30ms", "0 drift 50000ppm", "0 heal", "1 heal", "0 jump -5s", "2 jump -5s"]
+    {
+        sleep(Duration::from_millis(1_200));
+        cluster.run(&format!("fault reference{fault}")).succeeds();
+    }
+    assert_nothing_missed(traffic);
+}
+
+/// Two regions, with a round trip that is longer than a step of 30 ms.
+fn far_apart() -> LocalLayout {
+    let mut layout = LocalLayout { nodes: 4, lanes: 1, ..small() };
+    (layout.shape.regions, layout.shape.settings.simulated_wan_round_trip_ms) = (2, 80);
+    layout
+}
+
+#[test]
+fn a_step_that_the_far_masters_take_late_or_asleep_or_never_misorders_nothing() {
+    for how in ["late", "asleep", "never"] {
+        let mut cluster = Cluster::start_with(&far_apart());
+        let file = cluster.fleet.cluster().clone();
+        let [near, far] =
+            [0, 1].map(|region| Vec::from_iter(file.masters_in(region).map(|it| &*it.name)));
+        let step = |masters: &[&str]| {
+            masters
+                .iter()
+                .for_each(|it| inject(&file, it, Fault::Step(Span::from_millis(30))).unwrap())
+        };
+        let traffic = cluster.load_at(500, 9);
+        sleep(Duration::from_secs(2));
+        if how == "never" {
+            [&near[..], &far[..2]].into_iter().for_each(step);
+            far[3..].iter().for_each(|it| cluster.fleet.kill(it).unwrap());
+        } else {
+            far.iter().filter(|_| how == "asleep").for_each(|it| cluster.fleet.pause(it).unwrap());
+            step(&near);
+            sleep(Duration::from_secs(3));
+            far.iter().for_each(|it| cluster.fleet.resume(it).unwrap());
+            step(&far);
+        }
+        assert_sound(traffic);
+    }
+}
+
 #[test]
 fn a_step_of_all_sources_either_way_stops_no_payment_and_is_named() {
     let cluster = Cluster::start();
@@ -79,9 +130,9 @@ fn a_lie_of_all_masters_either_way_breaks_no_promise() {
     let traffic = cluster.load_at(500, 8);
     let file = cluster.fleet.cluster();
     for offset in ["1s", "0s", "-50ms", "0s"] {
-        let lie = meridian_timekeeper::Fault::parse("lie", Some(offset)).unwrap();
+        let lie = Fault::parse("lie", Some(offset)).unwrap();
         for master in &file.masters {
-            meridian_timekeeper::cluster::inject(file, &master.name, lie).unwrap();
+            inject(file, &master.name, lie).unwrap();
         }
         sleep(Duration::from_secs(1));
         cluster.fleet.wait_for(Goal::Serving).unwrap();

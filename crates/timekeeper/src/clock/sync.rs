@@ -116,7 +116,7 @@ fn log_changes(before: Option<&Diagnostics>, now: &Diagnostics) {
         }
         (_, Span::ZERO) | (true, _) => {}
         (false, offset) => {
-            tracing::warn!(%offset, "the masters have booked a step of their sources")
+            tracing::warn!(%offset, "time stepped at the sources, so the masters have booked a step")
         }
     }
     match (before.is_none_or(|before| before.serving), now.serving, now.error_bound) {
