@@ -9,20 +9,20 @@ use crate::harness::{Cluster, eventually, meridian};
 use crate::hosts::{Hosts, OPERATOR, layout};
 
 #[test]
-fn a_second_replace_does_not_advise_writing_off_the_first_successor() {
+fn a_second_replace_advises_no_write_off_and_a_restart_of_all_needs_none() {
     let mut hosts = Hosts::start(&layout(1));
     ["node1", "node2"].into_iter().for_each(|node| hosts.destroy(node));
     let write_off = "release --write-off node1,node2 --accept-data-loss";
     eventually("the write-off is taken", || hosts.run(OPERATOR, write_off).0.status.success());
     hosts.run(OPERATOR, "replace node1 --no-wait").succeeds();
     let said = hosts.run(OPERATOR, "replace node2 --no-wait").succeeds();
-    assert!(
-        said.contains(&format!("start node3, node4, and then run `meridian {write_off}`")),
-        "{said}"
-    );
+    assert!(!said.contains("--write-off"), "{said}");
     ["node3", "node4"].into_iter().for_each(|node| hosts.join(node));
     hosts.wait_for(Goal::Whole);
-    eventually("the advice is taken", || hosts.run(OPERATOR, write_off).0.status.success());
+    let all = ["node0", "node3", "node4"];
+    all.into_iter().for_each(|node| hosts.power_off(node));
+    all.into_iter().for_each(|node| hosts.boot(node));
+    hosts.run(OPERATOR, "now --timeout 2m").succeeds();
 }
 
 #[test]
