@@ -23,9 +23,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::agreement::{Agreement, SOURCES_MAX, agree, agreed_by, agreed_offset};
-use crate::estimate::gap;
+use crate::estimate::{gap, is_narrow};
 use crate::ntp::{Dropped, Key, Reject};
 use crate::planted::{Mistake, Planted};
+use crate::recent::{APART_MAX, Recent};
 use crate::{Drift, Estimate, Quorums};
 pub use agreed::{Agreed, Reading};
 pub use diagnostics::{Diagnostics, Doubt, SourceDiagnostics};
@@ -38,7 +39,7 @@ pub const POLL_MAX: Span = Span::from_secs(2);
 
 /// A strong quorum leaves out this much of the covers at each end, which is all of them under honest
 /// sources. A smaller quorum adds as much, so the two still overlap.
-const COVER_SPARED: Span = Span::from_millis(2);
+const COVER_SPARED: Span = Span::from_millis(3);
 /// An agreement is fresh for a window and this long.
 const FRESH: Span = Span::from_millis(300);
 
@@ -126,6 +127,8 @@ pub struct Client {
     sources: Vec<Source>,
     rng: SmallRng,
     agreed: Option<Agreed>,
+    /// With far regions, its own agreements. They keep order even if all masters turn to one small lie.
+    recent: Recent,
     checked_at: Monotonic,
     /// The highest counter reading seen since the last resync.
     counter: Monotonic,
@@ -146,6 +149,7 @@ impl Client {
         Self {
             rng: SmallRng::seed_from_u64(options.seed),
             agreed: None,
+            recent: Recent::default(),
             checked_at: NEVER,
             counter: now,
             next_source: sources.len(),
@@ -241,6 +245,7 @@ impl Client {
     /// contradict it. It refuses until its masters answer again.
     pub fn resync(&mut self, now: Monotonic) {
         self.resyncs += 1;
+        self.recent = Recent::default();
         (self.agreed, self.checked_at, self.counter) = (None, NEVER, now);
         self.sources.iter_mut().for_each(Source::forget);
         self.next_source = self.sources.len();
@@ -296,10 +301,13 @@ impl Client {
         }
     }
 
-    /// With no `cover`, the interval is enough to order by, however old it gets.
-    fn adopt(&mut self, mut interval: Interval, cover: Option<Interval>, now: Monotonic) {
+    fn adopt(&mut self, mut interval: Interval, cover: Interval, now: Monotonic) {
         let first_asked = self.sources.iter().filter_map(Source::first_asked).min();
         let mut expires = first_asked.unwrap_or(NEVER) + SAMPLE_LIFE;
+        if self.read(now).is_err() {
+            // A jump of the counter may hide in an agreement that is too wide to serve.
+            self.recent = Recent::default();
+        }
         if let Some((last, reading)) = self.agreed.zip(self.read(now).ok())
             && self.is_only_slower(reading.interval, interval)
         {
@@ -308,8 +316,12 @@ impl Client {
             }
             (interval, expires) = (reading.interval, expires.min(last.expires));
         }
-        let stale_from = cover.map_or(Monotonic::MAX, |_| now + self.options.window() + FRESH);
-        let cover = cover.unwrap_or(interval).hull(interval);
+        let fresh = if self.needs_covers() { self.options.window() + FRESH } else { Span::MAX };
+        if self.options.has_far_regions && self.needs_covers() && is_narrow(interval) {
+            self.recent.add(interval, now);
+        }
+        let cover = self.recent.around(cover.hull(interval), now - APART_MAX - fresh, now);
+        let stale_from = now + fresh;
         let heard = self.sources.iter().filter(|it| it.first_asked().is_some());
         let offsets = heard.filter_map(|it| Some(it.last_time()?.offset));
         self.agreed = Some(Agreed {
@@ -321,23 +333,31 @@ impl Client {
         });
     }
 
-    fn cover(&self, interval: Interval, heard: &[[Interval; 3]]) -> Option<Interval> {
+    /// Not if every quorum is a strong one.
+    fn needs_covers(&self) -> bool {
         let Quorums { time, strong, .. } = self.quorums();
-        if time >= strong && !self.options.has_far_regions || self.planted.is(Mistake::NoCover) {
-            return None;
+        (time < strong || self.options.has_far_regions) && !self.planted.is(Mistake::NoCover)
+    }
+
+    fn cover(&self, interval: Interval, heard: &[[Interval; 3]]) -> Interval {
+        let Quorums { time, strong, .. } = self.quorums();
+        let by = |quorum, kind: fn([Interval; 3]) -> Interval| {
+            agreed_by(quorum, &Vec::from_iter(heard.iter().map(|&it| kind(it).hull(it[0]))))
+        };
+        if !self.needs_covers() {
+            return by(time, |[_, across_offsets, _]| across_offsets).unwrap_or(interval);
         }
-        let covers = Vec::from_iter(heard.iter().map(|it| it[2].hull(it[0])));
-        let covered = agreed_by(time, &covers).unwrap_or(interval);
+        let covered = by(time, |[.., cover]| cover).unwrap_or(interval);
         if self.options.has_far_regions {
-            return Some(covered);
+            return covered;
         }
-        let spared =
-            heard.iter().map(|it| it[2].widened(COVER_SPARED * -1).hull(it[1]).hull(it[0]));
         let covered = covered.widened(COVER_SPARED);
-        let strongly = agreed_by(strong, &Vec::from_iter(spared)).unwrap_or(covered);
-        Some(Interval {
-            earliest: strongly.earliest.max(covered.earliest),
-            latest: strongly.latest.min(covered.latest),
+        let strongly = by(strong, |[_, across_offsets, cover]| {
+            cover.widened(COVER_SPARED * -1).hull(across_offsets)
+        });
+        strongly.map_or(covered, |it| Interval {
+            earliest: it.earliest.max(covered.earliest),
+            latest: it.latest.min(covered.latest),
         })
     }
 

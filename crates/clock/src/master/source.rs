@@ -4,31 +4,27 @@
 //! source's interval shows no contradiction. So one master may book a step that another follows unawares,
 //! and two that both book it get slightly different offsets. The wider intervals here allow for both.
 
-use std::collections::VecDeque;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span};
 
+use super::peers::FRESH_FROM_AFAR;
 use crate::estimate::{is_narrow, overlap};
+use crate::recent::{APART_MAX, Recent};
 use crate::{Drift, Estimate};
 
 /// Every master that serves sees a larger step.
 pub const UNSEEN_MAX: Span = Span::from_nanos(4 * ERROR_BOUND_MAX.as_nanos());
-/// Sources step within 5 s of each other, and a master hears of that a poll later.
-const APART_MAX: Span = Span::from_millis(5_600);
-/// That, and the longest for which a node goes by a cover.
-const KEPT: Span = Span::from_secs(14);
 /// A source that merely runs at a wrong rate seems to take steps up to this.
 const SLIP_MAX: Span = Span::from_millis(1);
-/// Samples are merged for so long, which bounds their number.
-const SLICE: Span = Span::from_millis(250);
 /// A master that has not heard its source for this long says so.
 const LOST_AFTER: Span = Span::from_millis(1_500);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Source {
-    /// All that it has said since its last step, taken together.
+    /// Its newest sample, or an earlier one that lies within that.
     known: Option<Estimate>,
+    /// All that it has said since its last step, taken together. This shows steps that are each too small to see.
+    together: Option<Estimate>,
     last_width: Span,
     stepped: Option<Monotonic>,
     /// How far the master's time is ahead of the source's.
@@ -37,27 +33,36 @@ pub(super) struct Source {
     others: (Span, Span),
     /// How far the offset may be from that of a master which has booked the same steps.
     doubt: Span,
-    /// What it has lately said, plus any of those offsets. Oldest first.
-    recent: VecDeque<Estimate>,
+    /// What it has lately said, plus any of those offsets.
+    pub recent: Recent,
 }
 
 impl Source {
-    /// Returns the step that this sample shows. `clock` stands in for what the source has said before, if it is new.
+    /// Returns the step that this sample shows.
     pub fn hear(&mut self, sample: Estimate, clock: Option<Interval>) -> Option<Span> {
         let (now, said) = (sample.at, sample.interval);
-        let before = self.known.map(|it| it.project(now));
-        let before = before.or(clock.map(|it| it.shifted(self.offset * -1))).unwrap_or(said);
-        let both = overlap(before, said);
-        let step = both.is_none().then(|| said.middle() - before.middle());
+        let clock = clock.map(|it| it.shifted(self.offset * -1));
+        let before = self.time(now).or(clock).unwrap_or(said);
+        let together = overlap(self.together.map_or(before, |it| it.project(now)), said);
+        let step = match overlap(before, said) {
+            None => Some(said.middle() - before.middle()),
+            Some(_) if together.is_none() => Some(said.middle() - clock.unwrap_or(before).middle()),
+            Some(_) => None,
+        };
         if let Some(step) = step {
             self.book(step * -1, before.error_bound() + said.error_bound());
             self.stepped = (step.abs() > SLIP_MAX).then_some(now).or(self.stepped);
         }
         // After a long silence, a step can hide in the drift.
         self.doubt = self.doubt.max(before.width()).min(UNSEEN_MAX);
-        self.known = Some(Estimate { interval: both.unwrap_or(said), ..sample });
+        let is_kept = step.is_none() && self.known.is_some() && said.hull(before) == said;
+        self.known = Some(Estimate { interval: if is_kept { before } else { said }, ..sample });
+        self.together = Some(Estimate {
+            interval: together.filter(|_| step.is_none()).unwrap_or(said),
+            ..sample
+        });
         self.last_width = said.width();
-        self.keep_covered(said.shifted(self.others.0).hull(said.shifted(self.others.1)), now);
+        self.recent.add(said.shifted(self.others.0).hull(said.shifted(self.others.1)), now);
         step
     }
 
@@ -103,23 +108,8 @@ impl Source {
             (shrunk(self.offset), (shrunk(self.others.0), shrunk(self.others.1)));
     }
 
-    /// The cover holds `time` for the next few seconds.
-    pub fn keep_covered(&mut self, time: Interval, now: Monotonic) {
-        self.recent.retain(|it| (Span::ZERO..=KEPT + SLICE).contains(&(now - it.at)));
-        match self.recent.back_mut() {
-            Some(slice) if now - slice.at < SLICE => {
-                let then = Estimate { at: now, interval: time, ..*slice }.project(slice.at);
-                slice.interval = slice.interval.hull(then);
-            }
-            _ => {
-                let drift = Drift::UNDER_SERVERS;
-                self.recent.push_back(Estimate { at: now, interval: time, drift });
-            }
-        }
-    }
-
     pub fn is_stepping(&self, now: Monotonic) -> bool {
-        self.stepped.is_some_and(|at| (at..at + APART_MAX).contains(&now))
+        self.stepped.is_some_and(|at| (at..at + APART_MAX + FRESH_FROM_AFAR).contains(&now))
     }
 
     /// Without the offset.
@@ -138,9 +128,8 @@ impl Source {
     /// While the source is lost, other masters may slew after a step that this one has missed.
     pub fn cover(&self, used_for: Span, now: Monotonic) -> Option<Interval> {
         let slewed = Estimate { drift: Drift::UNDER_MASTERS, ..self.known? }.project(now);
-        let since = self.known?.at - APART_MAX - used_for - SLICE;
-        let recent = self.recent.iter().filter(|it| it.at >= since).map(|it| it.project(now));
-        Some(recent.fold(slewed.shifted(self.offset), Interval::hull))
+        let since = self.known?.at - APART_MAX - used_for;
+        Some(self.recent.around(slewed.shifted(self.offset), since, now))
     }
 
     /// See [`Report::blindness`](crate::message::Report::blindness).
