@@ -24,6 +24,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::agreement::{Agreement, SOURCES_MAX, agree, agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow};
+use crate::master::UNSEEN_MAX;
 use crate::ntp::{Dropped, Key, Reject};
 use crate::planted::{Mistake, Planted};
 use crate::recent::{APART_MAX, Recent};
@@ -311,7 +312,9 @@ impl Client {
         if let Some((last, reading)) = self.agreed.zip(self.read(now).ok())
             && self.is_only_slower(reading.interval, interval)
         {
-            if now + self.options.poll * 2 < last.stale_from {
+            // Very slow answers give a wider cover than the last one has once it is stale.
+            let is_too_slow = cover.width() > reading.interval.width() + UNSEEN_MAX * 2;
+            if now + self.options.poll * 2 < last.stale_from || is_too_slow {
                 return;
             }
             (interval, expires) = (reading.interval, expires.min(last.expires));

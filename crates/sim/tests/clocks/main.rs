@@ -243,7 +243,8 @@ fn a_clock_that_is_wrong_before_and_after_its_witness_puts_no_future_time_in_a_l
 }
 
 #[test]
-fn the_oracle_sees_a_wrong_order_although_every_clock_holds_its_masters_time() -> Result<(), Violation> {
+fn the_oracle_sees_a_wrong_order_although_every_clock_holds_its_masters_time()
+-> Result<(), Violation> {
     let options = Options { without: Some("ceiling".parse().unwrap()), ..Options::default() };
     let mut world = World::new(Shape::default(), 1, options);
     world.run_for(ms(5_000))?;
