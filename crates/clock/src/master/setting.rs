@@ -22,7 +22,6 @@ const PATIENCE: Span = Span::from_millis(500);
 /// A proposal outlives its grounds by so much, since the first master that takes it changes them.
 const PROPOSAL_KEPT: Span = Span::from_millis(500);
 /// A time that is no further below the floor is waited for, so that no offset is booked.
-/// A master with an empty disk has owed no silence, so it waits that much longer.
 const WAIT_MAX: Span = Span::from_secs(6);
 
 #[derive(Clone, Copy, Debug)]
@@ -248,9 +247,11 @@ impl Master {
         let source = self.source.time(now);
         let own = source.unwrap_or(Interval::point(system)).shifted(offset);
         let by = floor - own.middle();
+        // One with an empty disk has kept no silence, which the floor of a rebooted peer allows for.
+        let wait_max = if self.has_served() { WAIT_MAX } else { WAIT_MAX + QUIET };
         let wish = if by <= Span::ZERO {
             own
-        } else if by <= WAIT_MAX + QUIET * i64::from(!self.has_served()) {
+        } else if by <= wait_max {
             return Err(Stage::BelowFloor { by });
         } else {
             self.floor_wished.take_if(|it| it.0 != floor || it.1 > now);
