@@ -3,7 +3,7 @@
 use meridian_time::{Interval, Monotonic, Span};
 
 use super::source::UNSEEN_MAX;
-use super::{Master, Peer, ask_status, is_near};
+use super::{Master, NEAR, Peer, ask_status, is_near};
 use crate::agreement::{agreed_by, agreed_offset};
 use crate::message::{Answer, Report};
 use crate::ntp::Reject;
@@ -85,10 +85,15 @@ impl Region {
         Some((agreed_by(self.quorums.time, &times)?, group))
     }
 
-    /// Whether a quorum has clocks that ran on, and that are still near each other.
+    /// Whether a quorum has clocks that ran on, and that are all still near each other.
     pub fn has_witnesses(&self) -> bool {
-        let times = || self.reports.iter().filter_map(|it| Some(it.witness?.time));
-        times().any(|a| times().filter(|&b| is_near(a, b)).count() >= self.quorums.time)
+        let witnesses = || self.reports.iter().filter_map(|it| it.witness);
+        let times = || witnesses().map(|it| it.time.widened(NEAR.ppm(500_000)));
+        times().any(|a| times().filter(|b| b.contains(a.earliest)).count() >= self.quorums.time)
+    }
+
+    pub fn has_parted(&self) -> bool {
+        self.count(|it| it.witness.is_some()) >= self.quorums.time && !self.has_witnesses()
     }
 
     pub fn is_all_heard(&self) -> bool {

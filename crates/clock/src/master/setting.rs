@@ -11,7 +11,7 @@ use super::line::Line;
 use super::peers::Region;
 use super::source::UNSEEN_MAX;
 use super::{AHEAD, Master, NEAR, QUIET, Stage, is_near};
-use crate::agreement::{agreed_by, agreed_offset};
+use crate::agreement::agreed_offset;
 use crate::estimate::{gap, is_narrow, overlap};
 use crate::message::{Report, Witness};
 use crate::planted::Mistake;
@@ -116,7 +116,8 @@ impl Master {
         let kept_afar = far.iter().find_map(|it| it.kept(true));
         // A witness knows best which steps our sources have taken, unless it was long without them.
         let has_watched = self.source.blindness(now).is_some_and(|it| it < UNSEEN_MAX);
-        if let Some((it, true)) = witness
+        if let Some((it, is_expected)) = witness
+            && (is_expected || self.is_released && !ours.has_parted())
             && kept_afar.as_ref().is_none_or(|far| has_watched && is_near(it.time.interval, far.0))
         {
             return Ok(it);
@@ -172,7 +173,7 @@ impl Master {
             .collect();
         let (are_many, are_a_quorum) =
             (witnesses.len() > ours.liars, witnesses.len() >= ours.quorums.time);
-        let have_parted = are_a_quorum && !ours.has_witnesses();
+
         if let Some(source) = self.source.time(now) {
             witnesses.retain(|&(it, offset)| self.explains(it.time, offset, now));
             let is_shared = |offset: Span| {
@@ -181,7 +182,7 @@ impl Master {
             let is_like_ours = |offset: Span| (offset - self.source.offset).abs() <= NEAR;
             let offsets = witnesses.iter().map(|it| it.1);
             let offset = offsets.min_by_key(|&it| (!is_shared(it), !is_like_ours(it), it.abs()))?;
-            let is_expected = (is_shared(offset) || is_like_ours(offset)) && !have_parted;
+            let is_expected = (is_shared(offset) || is_like_ours(offset)) && !ours.has_parted();
             // One that may be a liar only bears our own offset out.
             let offset = if !is_shared(offset) && is_like_ours(offset) {
                 self.source.offset
@@ -261,16 +262,17 @@ impl Master {
         let others = ours.reports.split_last().map_or(&[][..], |it| it.1);
         let wishes: Vec<_> = others.iter().filter_map(|it| it.wish).chain([wish]).collect();
         let is_from_source = source.is_some() && by <= Span::ZERO;
-        let agreed = agreed_by(ours.liars.max(wishes.len() / 2) + 1, &wishes);
+        let shared = wishes.iter().filter(|&&it| gap(it, wish).is_none()).count();
         // Liars could give us any time below the honest ones, so a source yields only to a median.
         let needed = if is_from_source { 2 * ours.liars + 1 } else { 0 }.max(ours.quorums.time);
-        let time = if is_from_source && agreed.is_some_and(|it| gap(it, wish).is_none()) {
-            wish
-        } else {
-            let chosen = highest_honest(wishes.iter().map(|it| it.middle()), ours.liars);
-            let chosen = chosen.filter(|&it| it >= floor && wishes.len() >= needed);
-            Interval::point(chosen.ok_or(Stage::NoQuorum)?)
-        };
+        let time =
+            if is_from_source && 2 * shared > wishes.len() && wishes.len() >= ours.quorums.time {
+                wish
+            } else {
+                let chosen = highest_honest(wishes.iter().map(|it| it.middle()), ours.liars);
+                let chosen = chosen.filter(|&it| it >= floor && wishes.len() >= needed);
+                Interval::point(chosen.ok_or(Stage::NoQuorum)?)
+            };
         // Two-faced liars could help two smaller quorums to two different times.
         let needs = (self.has_served() && !self.is_released).then_some(ours.quorums.strong);
         Ok(Proposal { is_restart: true, needs, ..self.follow(time, offset, now) })
