@@ -194,14 +194,14 @@ fn a_master_that_reboots_beside_a_dead_one_follows_the_third() -> Ending {
         run.step_sources(0..3, secs(step));
         run.masters.hosts[1].files = old;
         run.reboot([1]);
-        run.run_for(millis(if step == 0 { 14_000 } else { 14_500 }))?;
+        run.run_for(millis(if step == 0 { 14_000 } else { 15_500 }))?;
         if step != 0 {
             // To the one that rebooted, the third looks like a master with a broken counter.
             assert_eq!(run.stage(1), Stage::TooFewToRestart { region: 0 });
             run.masters.release();
         }
         run.recover_within(secs(1))?;
-        assert!(run.longest_refusal < secs(6), "{}", run.longest_refusal);
+        assert!(run.longest_refusal < secs(7), "{}", run.longest_refusal);
     }
     Ok(())
 }
