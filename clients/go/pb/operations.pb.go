@@ -1426,7 +1426,9 @@ type DrawsReply_Draw struct {
 	Original *Identity              `protobuf:"bytes,1,opt,name=original,proto3" json:"original,omitempty"`
 	Wallet   uint64                 `protobuf:"fixed64,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
 	// How much was taken of that wallet's leg.
-	Amount        int64 `protobuf:"fixed64,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	Amount int64 `protobuf:"fixed64,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Set for the hold's owner, if the commit is a void or a final capture. The amount may then be 0.
+	EndsHold      bool `protobuf:"varint,4,opt,name=ends_hold,json=endsHold,proto3" json:"ends_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1480,6 +1482,13 @@ func (x *DrawsReply_Draw) GetAmount() int64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *DrawsReply_Draw) GetEndsHold() bool {
+	if x != nil {
+		return x.EndsHold
+	}
+	return false
 }
 
 var File_meridian_v1_operations_proto protoreflect.FileDescriptor
@@ -1566,14 +1575,15 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\fDrawsRequest\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12%\n" +
 	"\x02by\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\x02by\x12\x12\n" +
-	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\xab\x01\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\xc9\x01\n" +
 	"\n" +
 	"DrawsReply\x122\n" +
-	"\x05draws\x18\x01 \x03(\v2\x1c.meridian.v1.DrawsReply.DrawR\x05draws\x1ai\n" +
+	"\x05draws\x18\x01 \x03(\v2\x1c.meridian.v1.DrawsReply.DrawR\x05draws\x1a\x86\x01\n" +
 	"\x04Draw\x121\n" +
 	"\boriginal\x18\x01 \x01(\v2\x15.meridian.v1.IdentityR\boriginal\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\x06R\x06wallet\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x10R\x06amount\"\x8c\x01\n" +
+	"\x06amount\x18\x03 \x01(\x10R\x06amount\x12\x1b\n" +
+	"\tends_hold\x18\x04 \x01(\bR\bendsHold\"\x8c\x01\n" +
 	"\fHoldsRequest\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12#\n" +
 	"\x02at\x18\x02 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\x12\x12\n" +

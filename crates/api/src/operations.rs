@@ -254,8 +254,9 @@ impl TryFrom<pb::Wallet> for WalletState {
 }
 
 impl From<Draw> for pb::draws_reply::Draw {
-    fn from(Draw { original, wallet, amount }: Draw) -> Self {
-        Self { original: Some(original.into()), wallet, amount }
+    fn from(draw @ Draw { original, wallet, .. }: Draw) -> Self {
+        let (amount, ends_hold) = (draw.taken(), draw.ends_hold());
+        Self { original: Some(original.into()), wallet, amount, ends_hold }
     }
 }
 
@@ -265,7 +266,7 @@ impl TryFrom<pb::draws_reply::Draw> for Draw {
         Ok(Self {
             original: required_hold(wire.original)?,
             wallet: wire.wallet,
-            amount: wire.amount,
+            amount: if wire.ends_hold { wire.amount | Draw::ENDS_HOLD } else { wire.amount },
         })
     }
 }

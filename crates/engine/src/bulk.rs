@@ -204,7 +204,9 @@ impl BulkReads {
                 ledger.balances(wallets, at, how)
             }
             Read::Page(scan, at, limit) => ledger.scan(scan, at, limit),
-            Read::Decision(_) | Read::Draw { .. } => unreachable!("it was made above"),
+            Read::Decision(_) | Read::Draw { .. } | Read::Tallies(..) => {
+                unreachable!("it was made above")
+            }
         };
         let answer = match answer {
             Ok(Answer::Balances(more)) => {

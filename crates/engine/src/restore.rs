@@ -38,7 +38,9 @@ impl<B: Book> RestoredGroup<B> {
         // Past the founding, so that a replica which loses its book is not taken for a founder that is empty.
         let mut base = founding_base(topology, group);
         base.applied.index += 1;
-        let ledger = Ledger::new(group, topology.sharding, book, State::default());
+        let mut ledger = Ledger::new(group, topology.sharding, book, State::default());
+        // It judges no payment.
+        ledger.book.count_holds_apart(false);
         let (opening, content) = Default::default();
         Self { ledger, base, opening, missing: None, content, checkpoints: 0, saving: None }
     }

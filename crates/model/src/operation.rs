@@ -180,7 +180,22 @@ pub struct OpenHold {
 pub struct Draw {
     pub original: Identity,
     pub wallet: WalletId,
+    /// [`Draw::taken`], and perhaps [`Draw::ENDS_HOLD`].
     pub amount: i64,
+}
+
+impl Draw {
+    /// A void or final capture sets this bit in its amount for the hold's owner. So whatever keeps or carries
+    /// a draw has the hold's end too.
+    pub const ENDS_HOLD: i64 = i64::MIN;
+
+    pub fn taken(self) -> i64 {
+        self.amount & !Self::ENDS_HOLD
+    }
+
+    pub fn ends_hold(self) -> bool {
+        self.amount & Self::ENDS_HOLD != 0
+    }
 }
 
 impl Transfer {
@@ -256,6 +271,16 @@ impl Transfer {
     #[inline]
     pub fn original(&self) -> Option<Identity> {
         self.kind()?.original()
+    }
+
+    /// Whether it is a void or a final capture.
+    #[inline]
+    pub fn ends_hold(&self) -> bool {
+        match self.kind() {
+            Some(Kind::Void { .. }) => true,
+            Some(Kind::Capture { legs, keeps_rest, .. }) => legs.is_empty() || !keeps_rest,
+            _ => false,
+        }
     }
 
     /// The wallets that a request is known to touch before it is planned. Some may come twice.

@@ -24,6 +24,8 @@ pub struct GroupPlan {
     pub own: Plan,
     /// The whole of a capture, void or refund whose owner is not that of its original, or that the group is to note.
     pub draw: Option<Transfer>,
+    /// See [`Transfer::ends_hold`].
+    pub ends_hold: bool,
 }
 
 /// What a participant keeps of a draw, in case the groups that count it should lose it.
@@ -57,7 +59,7 @@ pub enum Action {
 }
 
 impl Action {
-    ///  Ends a hold for a wallet whose group has lost it, so that there is nothing to release.
+    ///  Ends a hold for a wallet whose group has lost it. That group vouches that there is nothing to release.
     pub const FORGO: Self = Self::Reserve(0);
 
     /// How much more of the wallet is held afterwards.
@@ -88,16 +90,20 @@ impl Transfer {
         Some(Box::new(GroupPlan {
             own: Plan { hold: *hold, steps: steps.copied().collect() },
             draw,
+            ends_hold: self.ends_hold(),
         }))
     }
 
     /// Whether it is a draw that this participant is to note, in case all the others should lose it.
-    /// A group that has all of a capture's debits need not, since it counts what is reserved.
+    /// A group that has all the wallets which a capture or void releases need not, since it counts what is reserved.
     pub fn needs_note(&self, group: GroupId, sharding: Sharding) -> bool {
-        let Some(original) = self.original() else { return false };
-        let is_refund = self.operation.as_ref().is_some_and(|it| it.plan.hold.is_none());
-        let mut debits = self.legs.iter().filter(|leg| leg.change < 0);
-        if !is_refund && debits.all(|leg| sharding.group_of(leg.wallet) == group) {
+        let Some((original, operation)) = self.original().zip(self.operation.as_ref()) else {
+            return false;
+        };
+        let Plan { hold, steps } = &operation.plan;
+        let mut held =
+            steps.iter().filter(|it| it.action.held_change() != 0 || it.action == Action::FORGO);
+        if hold.is_some() && held.all(|step| sharding.group_of(step.wallet) == group) {
             return false;
         }
         [self.identity.owner, original.owner].iter().all(|&it| sharding.group_of(it) != group)

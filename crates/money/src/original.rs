@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::{Action, Currency, Kind, Transfer, WalletId};
+use meridian_model::{Action, Currency, Draw, Kind, Leg, Step, Transfer, WalletId};
 use meridian_time::Timestamp;
 
 use crate::plan::ResolvedLeg;
@@ -16,35 +16,32 @@ pub struct Original {
     /// Only a hold has one.
     pub expiry: Option<Timestamp>,
     drawn: BTreeMap<WalletId, i64>,
-    /// All that a hold still reserves of some wallets, as their groups have it. After a write-off
-    /// that can be less than what has not been drawn.
-    pub reserved: BTreeMap<WalletId, i64>,
-    /// The same where it is more, because the wallet's group has lost a draw that still counts.
-    pub over_reserved: BTreeMap<WalletId, i64>,
+    has_ended: bool,
+    /// What a hold still reserves of some wallets, as their groups have it, or `None` if one has lost the
+    /// wallet itself. After a write-off that can be more or less than what has not been drawn.
+    pub reserved: BTreeMap<WalletId, Option<i64>>,
 }
 
-/// How much a planned operation takes of each wallet's leg in its original, if it is confirmed.
-pub fn draws(transfer: &Transfer) -> impl Iterator<Item = (WalletId, i64)> {
-    let drawing = transfer.operation.iter().filter(|it| it.kind.original().is_some());
-    let steps = drawing.flat_map(|it| &it.plan.steps).zip(transfer.legs.iter());
-    let amounts = steps.map(|(step, leg)| match step.action {
-        Action::Release(amount) => (leg.wallet, amount),
-        // No leg is larger, so nothing is left of it.
-        Action::FORGO => (leg.wallet, i64::MAX),
-        _ => (leg.wallet, leg.change.wrapping_abs()),
-    });
-    amounts.filter(|&(_, amount)| amount != 0)
+/// What a planned operation takes of its original, if it is confirmed.
+pub fn draws(transfer: &Transfer) -> impl Iterator<Item = Draw> {
+    let drawing = transfer.original().zip(transfer.operation.as_ref());
+    drawing.into_iter().flat_map(move |(original, operation)| {
+        let draw = move |(step, leg): (&Step, &Leg)| {
+            let taken = match step.action {
+                Action::Release(amount) => amount,
+                _ => leg.change.wrapping_abs(),
+            };
+            let ends = leg.wallet == original.owner && transfer.ends_hold();
+            let amount = if ends { taken | Draw::ENDS_HOLD } else { taken };
+            Draw { original, wallet: leg.wallet, amount }
+        };
+        operation.plan.steps.iter().zip(transfer.legs.iter()).map(draw).filter(|it| it.amount != 0)
+    })
 }
 
 impl Original {
     /// Of an operation that was confirmed at `timestamp`, and whose owner's wallet holds `currency`.
-    /// `drawn` has the wrapping sums of the [`draws`] on it so far.
-    pub fn new(
-        transfer: &Transfer,
-        timestamp: Timestamp,
-        currency: Currency,
-        drawn: BTreeMap<WalletId, i64>,
-    ) -> Option<Self> {
+    pub fn new(transfer: &Transfer, timestamp: Timestamp, currency: Currency) -> Option<Self> {
         let steps = transfer.operation.as_ref().map_or(&[][..], |it| &it.plan.steps);
         let (held, expiry) = match transfer.kind() {
             Some(Kind::Void { .. } | Kind::Amend { .. }) => return None,
@@ -58,16 +55,30 @@ impl Original {
             change: held.get(at).map_or(leg.change, |held| held.change),
             currency: steps.get(at).map_or(currency, |step| step.currency),
         });
-        let (reserved, over_reserved) = Default::default();
-        Some(Self { legs: legs.collect(), expiry, drawn, reserved, over_reserved })
+        let (drawn, reserved) = Default::default();
+        Some(Self { legs: legs.collect(), expiry, drawn, has_ended: false, reserved })
+    }
+
+    /// Counts one of the [`draws`] on it, or a wrapping sum of what several have taken.
+    pub fn count(&mut self, wallet: WalletId, taken: i64) {
+        let sum = self.drawn.entry(wallet).or_default();
+        *sum = (*sum as u64).saturating_add(taken as u64) as i64;
+    }
+
+    pub fn end(&mut self) {
+        self.has_ended = true;
     }
 
     pub fn leg_count(&self) -> usize {
         self.legs.len()
     }
 
-    pub fn payers(&self) -> impl Iterator<Item = WalletId> {
-        self.legs.iter().filter(|leg| leg.change < 0).map(|leg| leg.wallet)
+    pub fn payers(&self) -> impl Iterator<Item = (WalletId, Currency)> {
+        self.debits().map(|leg| (leg.wallet, leg.currency))
+    }
+
+    pub(crate) fn debits(&self) -> impl Iterator<Item = &ResolvedLeg> {
+        self.legs.iter().filter(|leg| leg.change < 0)
     }
 
     pub(crate) fn leg(&self, wallet: WalletId) -> Option<ResolvedLeg> {
@@ -85,26 +96,27 @@ impl Original {
     }
 
     pub(crate) fn left(&self, wallet: WalletId) -> i64 {
-        self.undrawn(wallet).min(self.reserved.get(&wallet).copied().unwrap_or(i64::MAX))
+        self.undrawn(wallet).min(self.releasable(wallet))
     }
 
-    /// What settling the hold releases of the wallet.
+    /// What ending the hold releases of the wallet.
     pub(crate) fn releasable(&self, wallet: WalletId) -> i64 {
-        self.left(wallet).max(self.over_reserved.get(&wallet).copied().unwrap_or(0))
+        self.reserved.get(&wallet).map_or_else(|| self.undrawn(wallet), |it| it.unwrap_or(0))
     }
 
-    /// The debits that have not been drawn, and of which nothing is reserved.
+    /// The debits that have not been drawn, and of whose wallets nothing is reserved.
     pub(crate) fn lost_debits(&self) -> impl Iterator<Item = &ResolvedLeg> {
-        let is_lost = |wallet| self.undrawn(wallet) > 0 && self.releasable(wallet) == 0;
-        self.legs.iter().filter(move |leg| leg.change < 0 && is_lost(leg.wallet))
+        let is_lost = |it| self.undrawn(it) > 0 && self.reserved.get(&it) == Some(&Some(0));
+        self.debits().filter(move |leg| is_lost(leg.wallet))
     }
 
+    /// Captures that keep the rest settle a hold too, once they have taken all of it.
     pub(crate) fn is_settled(&self) -> bool {
-        self.legs.iter().all(|leg| leg.change >= 0 || self.undrawn(leg.wallet) == 0)
+        self.has_ended || self.debits().all(|leg| self.undrawn(leg.wallet) == 0)
     }
 
     /// The debits of which something is left.
     pub(crate) fn open_debits(&self) -> impl Iterator<Item = &ResolvedLeg> {
-        self.legs.iter().filter(|leg| leg.change < 0 && self.left(leg.wallet) > 0)
+        self.debits().filter(|leg| self.left(leg.wallet) > 0)
     }
 }

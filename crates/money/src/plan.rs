@@ -184,13 +184,13 @@ impl Draft {
                 _ => return Err(Invalid::LegNotAllowed { wallet: leg.wallet }),
             }
         }
-        for &leg in hold.open_debits().filter(|_| !keeps_rest) {
+        for &leg in hold.debits().filter(|it| !keeps_rest && hold.releasable(it.wallet) > 0) {
             self.add(
                 ResolvedLeg { change: 0, ..leg },
                 Action::Release(hold.releasable(leg.wallet)),
             );
         }
-        // A lost reservation can come back, and must find the hold ended.
+        // A lost reservation may have come back since it was reported.
         for leg in hold.lost_debits().filter(|_| !keeps_rest) {
             let step = Step { wallet: leg.wallet, currency: leg.currency, action: Action::FORGO };
             if self.steps.get(&leg.wallet).is_none_or(|it| it.0 == 0) {
@@ -229,7 +229,7 @@ fn imbalances(legs: &[ResolvedLeg]) -> impl Iterator<Item = (Currency, i128)> + 
 /// The hold's one credit in that currency then gets less. With several, only the caller can say which does.
 fn rest_of(hold: &Original) -> Result<Vec<ResolvedLeg>, Invalid> {
     // The debits of an exchange, or of a shared bill, belong together. So none is cut to what is reserved.
-    let is_shared = hold.legs.iter().filter(|leg| leg.change < 0).count() > 1;
+    let is_shared = hold.debits().count() > 1;
     let left = if is_shared { Original::undrawn } else { Original::left };
     let rest = |leg: &ResolvedLeg| ResolvedLeg {
         change: leg.change.signum() * left(hold, leg.wallet),
@@ -259,8 +259,8 @@ fn a_capture_without_legs_takes_no_side_of_an_exchange_whose_other_side_is_not_r
     let hold = plan(&hold, euros, None).unwrap().transfer;
     let capture = request(Kind::Capture { hold: hold.identity, legs: vec![], keeps_rest: false });
     let decline = |reserved| {
-        let mut original = Original::new(&hold, Timestamp::ZERO, euros, BTreeMap::new()).unwrap();
-        original.reserved.insert(1, reserved);
+        let mut original = Original::new(&hold, Timestamp::ZERO, euros).unwrap();
+        original.reserved.insert(1, Some(reserved));
         plan(&capture, euros, Some(&original)).unwrap().decline
     };
     let exceeded = Some((1, Reason::Exceeded));

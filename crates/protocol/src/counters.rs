@@ -234,6 +234,10 @@ counters! {
     disagreements
     /// Legs that other groups have posted for transfers which a group here has lost.
     half_applied_legs
+    /// Rows that the repairs of earlier releases' data have read.
+    repair_rows
+    /// Holds that those have found to have released more than they reserved.
+    holds_overreleased
     /// Commits whose legs were not posted, since they spent a credit that was lost.
     legs_left_out
     /// Commits whose legs were posted above their timestamp, after a write-off.

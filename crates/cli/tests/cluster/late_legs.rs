@@ -149,8 +149,7 @@ fn a_restored_void_of_a_lost_hold_cancels_no_hold_with_its_expiry() {
 /// The restore of 0.3.0 left the held wallet's group the void, and no trace of the lost hold.
 /// This release's writes the same there if the backup does not show that hold.
 #[test]
-#[should_panic(expected = "held money is spent")]
-fn known_bug_a_cluster_that_an_old_release_restored_spends_held_money() {
+fn a_cluster_that_an_old_release_restored_spends_no_held_money() {
     spend_only_what_is_not_held(Torn { shows_lost_hold: false });
 }
 

@@ -126,7 +126,7 @@ impl<B: Book> Leader<'_, B> {
             return;
         }
         self.ask_for_lists();
-        self.log_overreleased();
+        self.review_old_losses();
         self.close_if_long_idle();
         if self.has_usable_sums() {
             let present =

@@ -50,6 +50,7 @@ impl<B: Book> Leader<'_, B> {
     pub fn send_lists(&mut self, budget: &mut usize) {
         self.send_posted_lists(budget);
         self.send_shared_lists(budget);
+        self.read_for_repairs(budget);
     }
 
     fn send_posted_lists(&mut self, budget: &mut usize) {

@@ -14,7 +14,9 @@ use meridian_links::Sent;
 use meridian_model::{GroupId, Outcome, Position, StatementLine, WalletId};
 use meridian_protocol::ports::Book;
 use meridian_protocol::sizes::OPEN_PREPARES_MAX;
-use meridian_protocol::wire::{AgreementMessage, Listing, SharedCursor, SharedListing, SharedPage};
+use meridian_protocol::wire::{
+    AgreementMessage, ListedDraw, SharedCursor, SharedListing, SharedPage,
+};
 use meridian_time::{Span, Timestamp};
 
 use super::Leader;
@@ -29,20 +31,27 @@ pub struct SharedQuestion {
     /// What we lack of the page before.
     lost: Vec<Position>,
     sent: Option<Sent>,
+    /// Set if it is for the [review](super::repairs) of old losses, which are all below this.
+    review_until: Option<Timestamp>,
 }
 
 impl<B: Book> Leader<'_, B> {
-    pub(super) fn begin_shared_list(&mut self, peer: GroupId, first_half: Listing) {
-        let Listing { term, round, after, .. } = first_half;
-        let cursor = SharedCursor::Start;
-        self.ask_for_shared(peer, SharedListing { term, round, after, cursor }, vec![]);
+    pub(super) fn begin_shared_list(
+        &mut self,
+        peer: GroupId,
+        after: Timestamp,
+        review_until: Option<Timestamp>,
+    ) {
+        let (term, round) = (self.leadership.term, self.ledger.state.agreement.round);
+        let asked = SharedListing { term, round, after, cursor: SharedCursor::Start };
+        self.ask_for_shared(peer, SharedQuestion { asked, lost: vec![], sent: None, review_until });
     }
 
-    fn ask_for_shared(&mut self, peer: GroupId, asked: SharedListing, lost: Vec<Position>) {
-        let message =
-            self.agreement_message(AgreementMessage::ListShared { asked, lost: lost.clone() });
+    fn ask_for_shared(&mut self, peer: GroupId, question: SharedQuestion) {
+        let (asked, lost) = (question.asked, question.lost.clone());
+        let message = self.agreement_message(AgreementMessage::ListShared { asked, lost });
         let sent = self.lane.peers.ask_leader(self.lane.turn, peer, message);
-        self.leadership.lists.shared.insert(peer, SharedQuestion { asked, lost, sent });
+        self.leadership.lists.shared.insert(peer, SharedQuestion { sent, ..question });
     }
 
     pub(super) fn repeat_shared_questions(&mut self) {
@@ -50,8 +59,8 @@ impl<B: Book> Leader<'_, B> {
         let overdue = questions.extract_if(.., |&peer, it| {
             lane.peers.should_resend(lane.turn, peer, it.sent, PATIENCE)
         });
-        for (peer, SharedQuestion { asked, lost, .. }) in Vec::from_iter(overdue) {
-            self.ask_for_shared(peer, asked, lost);
+        for (peer, question) in Vec::from_iter(overdue) {
+            self.ask_for_shared(peer, question);
         }
     }
 
@@ -73,19 +82,26 @@ impl<B: Book> Leader<'_, B> {
         self.awaits(peer, page).then_some(())?;
         let (mut lost, mut lost_draws) = (vec![], vec![]);
         for &(position @ Position { timestamp, identity }, wallet) in &page.transfers {
-            if !self.postings_at(wallet, timestamp)?.iter().any(|it| it.position == position) {
+            if !self.has_posting(wallet, position, |_| true)? {
                 self.has_no_open_prepare(timestamp, |it| it.identity() == identity).then_some(())?;
                 lost.push(position);
             }
         }
-        for &(at, draw) in &page.draws {
+        let mut is_searching = false;
+        for &ListedDraw { at, by, draw } in &page.draws {
             // Every draw has a leg on its original's owner.
-            if self.postings_at(draw.original.owner, at)?.is_empty() {
+            let keeper = draw.original.owner;
+            if self.postings_at(keeper, at)?.is_empty() {
                 self.has_no_open_prepare(at, |it| it.original() == Some(draw.original))
                     .then_some(())?;
-                lost_draws.push((at, draw));
+                let by = by.map(|identity| Position { timestamp: at, identity });
+                let is_late =
+                    by.map_or(Some(false), |it| self.has_late_posting(keeper, it, |_| true));
+                is_searching |= is_late.is_none();
+                lost_draws.extend((is_late == Some(false)).then_some((at, draw)));
             }
         }
+        (!is_searching).then_some(())?;
         let mut torn = vec![];
         for &position @ Position { timestamp, identity } in &page.unposted {
             (!self.leadership.transfers.contains_key(&identity)).then_some(())?;
@@ -101,22 +117,50 @@ impl<B: Book> Leader<'_, B> {
         if !lost_draws.is_empty() {
             self.leadership.log_agreement(AgreementRecord::LostDraws(lost_draws));
         }
-        if page.next == SharedCursor::End && lost.is_empty() {
-            self.leadership.lists.shared.remove(&peer);
+        let SharedQuestion { review_until, .. } = self.leadership.lists.shared.remove(&peer)?;
+        let cursor =
+            review_until.map_or(page.next, |until| self.go_on_reviewing(peer, page, until));
+        if cursor != SharedCursor::End || !lost.is_empty() {
+            let asked = SharedListing { cursor, ..page.asked };
+            self.ask_for_shared(peer, SharedQuestion { asked, lost, sent: None, review_until });
+        } else if review_until.is_some() {
+            self.end_review(peer);
+        } else {
             self.leadership
                 .log_agreement(AgreementRecord::Reconciled { peer, round: page.asked.round });
-        } else {
-            self.ask_for_shared(peer, SharedListing { cursor: page.next, ..page.asked }, lost);
         }
         Some(())
     }
 
     /// None if the book cannot be read now.
-    pub(super) fn postings_at(
+    pub(super) fn has_posting(
         &self,
         wallet: WalletId,
-        at: Timestamp,
-    ) -> Option<Vec<StatementLine>> {
+        position: Position,
+        is_it: impl Fn(&StatementLine) -> bool,
+    ) -> Option<bool> {
+        let tied = self.postings_at(wallet, position.timestamp)?;
+        Some(tied.iter().any(|it| it.position == position && is_it(it)))
+    }
+
+    /// The same above the transfer's timestamp. It is also None while the wallet's history is searched for it.
+    pub(super) fn has_late_posting(
+        &mut self,
+        wallet: WalletId,
+        transfer @ Position { timestamp, identity }: Position,
+        is_it: impl Fn(&StatementLine) -> bool,
+    ) -> Option<bool> {
+        let later = (identity, timestamp + Span::NANOSECOND)..=(identity, Timestamp::MAX);
+        for &(_, timestamp) in self.ledger.state.agreement.posted_late.range(later) {
+            if self.has_posting(wallet, Position { timestamp, identity }, &is_it)? {
+                return Some(true);
+            }
+        }
+        self.has_searched(wallet, transfer).then_some(false)
+    }
+
+    /// None if the book cannot be read now.
+    fn postings_at(&self, wallet: WalletId, at: Timestamp) -> Option<Vec<StatementLine>> {
         let Some(slot) = self.ledger.book.find(wallet) else { return Some(vec![]) };
         // All that share a timestamp were open together.
         let before = Position::end_of(at - Span::NANOSECOND);

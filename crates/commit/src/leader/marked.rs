@@ -10,14 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_model::{
     Endpoint, Expiry, Found, GroupId, Identity, Leg, Position, StatementLine, Verdict,
 };
-use meridian_protocol::ports::{Book, Decision};
+use meridian_protocol::ports::{Book, Decision, Safeguard};
 use meridian_protocol::wire::{AgreementMessage, Answer, LegsQuestion};
 use meridian_protocol::{Caller, timing};
-use meridian_time::{Monotonic, Span, Timestamp};
+use meridian_time::{Monotonic, Timestamp};
 use rand::Rng;
 
 use super::Leader;
-use crate::ledger::AgreementRecord;
+use crate::ledger::{AgreementRecord, PrepareNumber};
 
 /// By the id of their questions. Nothing is asked twice, since a front sends its request again.
 pub type MarkedRequests = BTreeMap<u64, MarkedRequest>;
@@ -114,27 +114,35 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// None if that cannot be told now.
-    fn has_legs(&self, asked: &LegsQuestion) -> Option<bool> {
-        let Position { timestamp, identity } = asked.position;
-        let later = (identity, timestamp + Span::NANOSECOND)..=(identity, Timestamp::MAX);
-        let late = self.ledger.state.agreement.posted_late.range(later).map(|it| it.1);
-        'legs: for leg in &asked.legs {
-            let is_it =
-                |it: &StatementLine| it.position.identity == identity && it.change == leg.change;
-            for at in [timestamp].into_iter().chain(late.clone().filter(|_| asked.may_be_late)) {
-                if self.postings_at(leg.wallet, at)?.iter().any(is_it) {
-                    continue 'legs;
-                }
+    fn has_legs(&mut self, asked: &LegsQuestion) -> Option<bool> {
+        let LegsQuestion { position, may_be_late, .. } = *asked;
+        for leg in &asked.legs {
+            let is_it = |it: &StatementLine| it.change == leg.change;
+            let has_it = self.has_posting(leg.wallet, position, is_it)?
+                || may_be_late && self.has_late_posting(leg.wallet, position, is_it)?;
+            if !has_it {
+                return self
+                    .has_no_open_prepare(Timestamp::MAX, |it| it.identity() == position.identity)
+                    .then_some(false);
             }
-            return self
-                .has_no_open_prepare(Timestamp::MAX, |it| it.identity() == identity)
-                .then_some(false);
         }
         self.ledger.flaw().is_none().then_some(true)
     }
 
-    /// Before the commit's own record, so that no log has that without this.
-    pub(super) fn log_late_posting(&mut self, position: Position) {
-        self.leadership.log_agreement(AgreementRecord::PostedLate(position));
+    /// Before the commit's own record, so that no log has that without these.
+    pub(super) fn log_late_posting(
+        &mut self,
+        prepare: PrepareNumber,
+        timestamp: Timestamp,
+        confirmed: Timestamp,
+    ) {
+        let body = &self.ledger.prepared(prepare).body;
+        let position = Position { timestamp, identity: body.identity() };
+        if self.lane.turn.keeps(Safeguard::Aftermath) {
+            self.leadership.log_agreement(AgreementRecord::PostedLate(position));
+        }
+        if let Some(note) = body.note() {
+            self.leadership.log_agreement(AgreementRecord::NotedLate { position, confirmed, note });
+        }
     }
 }

@@ -29,6 +29,7 @@ mod reads;
 mod recall;
 mod reconcile;
 mod remote_attempts;
+mod repairs;
 mod reservations;
 mod restart_check;
 mod shared_listing;
@@ -69,6 +70,7 @@ use reads::{BlockedReads, Served};
 use recall::Search;
 use reconcile::Lists;
 use remote_attempts::{RemoteAttempt, RemoteAttempts};
+use repairs::Repairing;
 use reservations::Reservations;
 pub use restart_check::Restart;
 use restart_check::RestartChecks;
@@ -157,6 +159,7 @@ pub struct Leadership {
     listings: Listings,
     shared_listings: SharedListings,
     marked: MarkedRequests,
+    repairing: Repairing,
     spare_transfers: Spares<PendingTransfer>,
     /// The careful remote attempts that were parked, when each is next held to wait-die, and how many times
     /// it will be let off.
@@ -250,6 +253,7 @@ impl Leadership {
             listings: Listings::new(),
             shared_listings: SharedListings::new(),
             marked: MarkedRequests::new(),
+            repairing: Repairing::default(),
             spare_transfers: Spares::default(),
             patient: VecDeque::new(),
             awaiting_room: BTreeSet::new(),
@@ -376,6 +380,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// Takes up the Prepares that earlier tenures left open.
     fn inherit(&mut self) {
+        self.begin_repairs();
         self.log_any_loss();
         let open: Vec<_> = self.ledger.state.prepared.iter().map(|(number, _)| number).collect();
         for prepare in open {

@@ -4,7 +4,7 @@
 //! owner's group tells it the result, and it asks if that takes long. A remote attempt that rides gets
 //! its vote only once the credits that it spends are committed.
 
-use meridian_model::{Endpoint, Invalid, Leg, Position, Reason};
+use meridian_model::{Endpoint, Invalid, Leg, Reason};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_gone_back;
 use meridian_protocol::timing;
@@ -496,8 +496,7 @@ impl<B: Book> Leader<'_, B> {
         *counter += 1;
         self.spoil_sums();
         if let Some(timestamp) = earliest {
-            let identity = self.ledger.prepared(prepare).body.identity();
-            self.log_late_posting(Position { timestamp, identity });
+            self.log_late_posting(prepare, timestamp, at);
         }
         self.lane.turn.note(self.ledger.group, self.leadership.term, what);
         earliest

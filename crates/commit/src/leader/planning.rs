@@ -127,8 +127,9 @@ impl<B: Book> Leader<'_, B> {
                 let mut planned = self.ask_for_plan(original, stamp, request, currency, token)?;
                 self.free_stranded(&mut planned).or(Err(LookupError::NotYet))?;
                 let by = (Draw::Own(request.identity), request.identity);
+                let ends_hold = request.ends_hold();
                 if let (Some(operation), None) = (&planned.transfer.operation, planned.decline)
-                    && !self.admits_hold_change(by, Some(original), &operation.plan)
+                    && !self.admits_hold_change(by, Some(original), (&operation.plan, ends_hold))
                 {
                     return Err(LookupError::NotYet);
                 }
@@ -237,6 +238,7 @@ impl<B: Book> Leader<'_, B> {
             Some((_, timestamp)) if timestamp >= stamp => {
                 Err(LookupError::Invalid(Invalid::FutureTimestamp { timestamp }))
             }
+            Some((_, timestamp)) if self.may_lack_old_draws(timestamp) => Err(LookupError::NotYet),
             Some((found, timestamp)) => {
                 Ok(Some((found, Position { timestamp, identity: original })))
             }
@@ -248,7 +250,7 @@ impl<B: Book> Leader<'_, B> {
         &self,
         (mut found, placed): (Original, Position),
     ) -> Result<Original, LookupError> {
-        self.ledger.read_reserved(&mut found, placed).or(Err(LookupError::NotYet))?;
+        self.ledger.read_reserved(&mut found, placed.identity).or(Err(LookupError::NotYet))?;
         let reported = self.leadership.reservations.reported(placed.identity);
         found.reserved.extend(reported.into_iter().flatten());
         Ok(found)
@@ -356,7 +358,7 @@ impl<B: Book> Leader<'_, B> {
             && self.admits_hold_change(
                 (Draw::Remote(attempt), prepare.identity),
                 original,
-                &plan.own,
+                (&plan.own, plan.ends_hold),
             )
     }
 

@@ -8,11 +8,11 @@
 //! The [lister](super::listing) keeps nothing between pages, and the log says which groups have finished. So either
 //! side may change its leader at any moment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_links::Sent;
 use meridian_model::{GroupId, Identity, Position, Transfer};
-use meridian_protocol::ports::Book;
+use meridian_protocol::ports::{Book, Safeguard};
 use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing};
 
@@ -22,7 +22,7 @@ use super::{Leader, Leadership};
 use crate::ledger::{AgreementRecord, Ledger};
 
 /// So many groups are asked at a time. Every asker takes them in the same order, and so shares their pages.
-const ASKING_MAX: usize = 64;
+pub(super) const ASKING_MAX: usize = 64;
 const FOUND: &str = "another group has posted transfers that this one has lost. They are recorded as \
                      half applied: run `meridian audit --transfers`";
 
@@ -32,6 +32,8 @@ pub struct Lists {
     round: u64,
     has_noted: bool,
     pub shared: SharedQuestions,
+    /// The peers that this tenure has begun to [review](super::repairs), in this round.
+    pub reviewing: BTreeSet<GroupId>,
     pages: BTreeMap<GroupId, Option<(Listing, Option<Sent>)>>,
 }
 
@@ -161,8 +163,10 @@ impl<B: Book> Leader<'_, B> {
         }
         let page = next.map(|cursor| Listing { cursor, ..asked });
         let page = page.map(|listing| (listing, self.ask_for_page(peer, listing)));
-        if page.is_none() {
-            self.begin_shared_list(peer, asked);
+        if page.is_none() && self.lane.turn.keeps(Safeguard::Aftermath) {
+            self.begin_shared_list(peer, asked.after, None);
+        } else if page.is_none() {
+            self.leadership.log_agreement(AgreementRecord::Reconciled { peer, round: asked.round });
         }
         self.leadership.lists.pages.insert(peer, page);
     }

@@ -1,20 +1,20 @@
 //! What a hold reserves of a wallet in another group than its owner's.
 //!
 //! Both groups keep count, and a write-off can leave the counts apart. The wallet's is the one that guards
-//! money. So **no group prepares a step that releases more than its own book reserves for that hold.** It
-//! reports the true amount to the hold's leader instead, which plans the next try within that.
-//! If that is nothing, a void or final capture [forgoes](Action::FORGO) the wallet's share, and its group vouches for that too.
+//! money. So **no group prepares a step that releases more than its own book reserves for that hold, nor the end
+//! of a hold that leaves any of that.** It reports the true amount to the hold's leader instead, which plans the
+//! next try by that. If it is nothing, the end [forgoes](Action::FORGO) the wallet's share.
 //!
-//! The wallet's group may also reserve more, for a hold that the other has lost or takes for settled. A void
-//! that the wallet itself owns then frees that. `models/reserved.pml` has the argument for the first rule.
+//! The wallet's group may also reserve money for a hold that the other has lost or takes for settled. A void
+//! that the wallet itself owns then frees that. `models/reserved.pml` and `models/ended.pml` have the argument.
 
 use std::collections::BTreeMap;
 
-use meridian_model::{Action, Identity, Kind, Plan, Reason, Transfer, WalletId};
+use meridian_model::{Action, Identity, Kind, Plan, Reason, Step, Transfer, WalletId};
 use meridian_money::Planned;
 use meridian_protocol::ports::{Book, Safeguard, Unreadable};
 use meridian_protocol::timing;
-use meridian_protocol::wire::{AgreementMessage, LISTED_MAX};
+use meridian_protocol::wire::AgreementMessage;
 use meridian_time::{Monotonic, Timestamp};
 
 use super::agreement::AgreementStep;
@@ -22,10 +22,11 @@ use super::hashing::{IdentityMap, identity_map};
 use super::planning::Draw;
 use super::tables::shrink_after_burst;
 use super::{Leader, Leadership};
-use crate::ledger::AgreementRecord;
 
-/// How much more of each wallet is held, or for a report, how much is.
+/// How much more of each wallet is held.
 type Amounts = BTreeMap<WalletId, i64>;
+/// As [`AgreementMessage::Reserved`] has it.
+type Report = BTreeMap<WalletId, Option<i64>>;
 
 /// An operation that places or settles a hold, as far as it concerns this group's wallets.
 struct HoldChange {
@@ -38,24 +39,19 @@ pub struct Reservations {
     /// By hold, for other groups' holds. Some may have ended since.
     undecided: IdentityMap<Vec<HoldChange>>,
     /// By hold, for this group's holds, with the time of the last report. One that is forgotten is made again.
-    reported: IdentityMap<(Monotonic, Amounts)>,
-    has_logged_overreleased: bool,
+    reported: IdentityMap<(Monotonic, Report)>,
 }
 
 impl Reservations {
     pub fn new(seed: u64) -> Self {
-        Self {
-            undecided: identity_map(seed),
-            reported: identity_map(seed),
-            has_logged_overreleased: false,
-        }
+        Self { undecided: identity_map(seed), reported: identity_map(seed) }
     }
 
-    pub fn reported(&self, hold: Identity) -> Option<&Amounts> {
+    pub fn reported(&self, hold: Identity) -> Option<&Report> {
         self.reported.get(&hold).map(|it| &it.1)
     }
 
-    pub fn take_report(&mut self, hold: Identity, amounts: &Amounts, now: Monotonic) {
+    pub fn take_report(&mut self, hold: Identity, amounts: &Report, now: Monotonic) {
         let (came, known) = self.reported.entry(hold).or_default();
         *came = now;
         known.extend(amounts);
@@ -85,19 +81,6 @@ impl Leadership {
 }
 
 impl<B: Book> Leader<'_, B> {
-    /// Once in a tenure, since only release 0.3.0 has made such reservations.
-    pub(super) fn log_overreleased(&mut self) {
-        if std::mem::replace(&mut self.leadership.reservations.has_logged_overreleased, true) {
-            return;
-        }
-        let book = &self.ledger.book;
-        let mut found = book.overreleased(0..book.wallets(), book.held_horizon());
-        found.retain(|it| !self.ledger.state.agreement.overreleased.contains(it));
-        for found in found.chunks(LISTED_MAX) {
-            self.leadership.log_agreement(AgreementRecord::Overreleased(found.to_vec()));
-        }
-    }
-
     /// With its hold. None unless the plan changes what another group's hold reserves here.
     fn hold_change(
         &self,
@@ -109,8 +92,10 @@ impl<B: Book> Leader<'_, B> {
         if self.keeps(hold) {
             return None;
         }
-        let steps = plan.steps.iter();
-        let changes = steps.filter(|it| it.action.held_change() != 0 || it.action == Action::FORGO);
+        let changes = plan
+            .steps
+            .iter()
+            .filter(|it| matches!(it.action, Action::Reserve(_) | Action::Release(_)));
         let amounts = changes.map(|step| (step.wallet, step.action.held_change()));
         let is_ours = |wallet| self.ledger.sharding.group_of(wallet) == self.group();
         let amounts = Amounts::from_iter(amounts.filter(|it| is_ours(it.0)));
@@ -129,13 +114,13 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    /// Whether this group reserves all that the plan releases here, however the undecided operations end.
-    /// If so it counts as one of those, and must be under way before the next is judged.
+    /// Whether this group reserves all that the plan releases here, however the undecided operations end, and no
+    /// more if it ends the hold. If so it counts as one of those, and must be under way before the next is judged.
     pub(super) fn admits_hold_change(
         &mut self,
         by: (Draw, Identity),
         original: Option<Identity>,
-        plan: &Plan,
+        (plan, ends_hold): (&Plan, bool),
     ) -> bool {
         let Some(((hold, change), (_, expiry))) =
             self.hold_change(by, original, plan).zip(plan.hold)
@@ -145,25 +130,32 @@ impl<B: Book> Leader<'_, B> {
         let undecided = self.leadership.undecided(hold);
         // Of one identity's attempts, only one commits.
         let others = || undecided.iter().filter(|it| it.identity != change.identity);
-        let mut short = Amounts::new();
-        for (&wallet, &amount) in change.amounts.iter().filter(|it| *it.1 <= 0) {
-            // A plan that releases has the expiry as a timestamp.
-            let expiry = expiry.of_hold_placed_at(Timestamp::ZERO);
-            let Ok(reserved) = self.ledger.reserved(wallet, hold, expiry) else { return false };
+        // What we have lost could be just what an undecided draw leaves, if that is aborted.
+        let is_in_doubt =
+            !self.ledger.state.agreement.losses.is_empty() && others().next().is_some();
+        // A plan that releases has the expiry as a timestamp.
+        let (expiry, mut report) = (expiry.of_hold_placed_at(Timestamp::ZERO), Report::new());
+        for &Step { wallet, currency, action } in &plan.steps {
+            let is_judged = |&&amount: &&i64| amount < 0 || amount == 0 && ends_hold;
+            let Some(&amount) = change.amounts.get(&wallet).filter(is_judged) else { continue };
+            let Ok(reserved) = self.ledger.reservation((wallet, currency), hold, expiry) else {
+                return false;
+            };
             let releases = others().filter_map(|it| it.amounts.get(&wallet)).filter(|&&it| it < 0);
-            let left = releases.fold(reserved + amount, |left, &it| left.saturating_add(it));
-            // What is forgone may have come back since it was reported.
-            if left < 0 || amount == 0 && reserved > 0 {
-                short.insert(wallet, reserved);
+            let left =
+                releases.fold(reserved.unwrap_or(0) + amount, |left, &it| left.saturating_add(it));
+            let has_no_wallet = reserved.is_none() && action == Action::FORGO;
+            if left < 0 || ends_hold && (left > 0 || is_in_doubt) || has_no_wallet {
+                report.insert(wallet, reserved);
             }
         }
-        if short.is_empty() || !self.lane.turn.keeps(Safeguard::Reservations) {
+        if report.is_empty() || !self.lane.turn.keeps(Safeguard::Aftermath) {
             undecided.push(change);
             return true;
         }
         if others().next().is_none() {
             // A leader that has been deposed may lack the hold, so it first commits an entry.
-            let report = AgreementMessage::Reserved { hold, amounts: short };
+            let report = AgreementMessage::Reserved { hold, amounts: report };
             let keeper = self.ledger.sharding.group_of(hold.owner);
             self.close_then(Timestamp::ZERO, AgreementStep::Tell(keeper, report));
         }

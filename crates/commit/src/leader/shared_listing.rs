@@ -9,9 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_model::{
     Draw, DrawNote, Endpoint, GroupId, GroupPlan, Identity, Position, Transfer, Verdict, WalletId,
 };
-use meridian_protocol::ports::{Book, JournalPage, Tally, TallyKey, TallyRange, Unreadable};
+use meridian_protocol::ports::{
+    Book, JournalPage, Safeguard, Tally, TallyKey, TallyRange, Unreadable,
+};
 use meridian_protocol::wire::{
-    AgreementMessage, LISTED_MAX, SharedCursor, SharedListing, SharedPage,
+    AgreementMessage, LISTED_MAX, ListedDraw, SharedCursor, SharedListing, SharedPage,
 };
 use meridian_time::{Span, Timestamp};
 
@@ -42,10 +44,9 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn note_for(&self, plan: &GroupPlan) -> Option<DrawNote> {
         let draw =
             plan.draw.as_ref().filter(|it| it.needs_note(self.group(), self.ledger.sharding))?;
-        Some(DrawNote {
-            original: draw.original()?,
-            amounts: meridian_money::draws(draw).collect(),
-        })
+        let amounts = meridian_money::draws(draw).map(|it| (it.wallet, it.amount)).collect();
+        let original = draw.original().filter(|_| self.lane.turn.keeps(Safeguard::Aftermath))?;
+        Some(DrawNote { original, amounts })
     }
 
     pub(super) fn groups_that_note(&self, draw: &Transfer) -> usize {
@@ -169,8 +170,8 @@ impl<B: Book> Leader<'_, B> {
                 if let Some(original) = decision.transfer.original()
                     && self.ledger.sharding.group_of(original.owner) == peer
                 {
-                    let draw =
-                        |(wallet, amount)| (position.timestamp, Draw { original, wallet, amount });
+                    let (at, by) = (position.timestamp, Some(position.identity));
+                    let draw = |draw| ListedDraw { at, by, draw };
                     page.draws.extend(meridian_money::draws(&decision.transfer).map(draw));
                 }
             }
@@ -200,18 +201,47 @@ impl<B: Book> Leader<'_, B> {
             if let Some(Tally::Noted { at, original, wallet }) = Tally::of(key)
                 && self.ledger.sharding.group_of(original.owner) == peer
             {
-                let at = match late.get(&at) {
-                    Some(posted) => self.confirmed_at(original, at, posted)?.unwrap_or(at),
-                    None => at,
+                let mut add = |at, amount| {
+                    let draw = Draw { original, wallet, amount };
+                    page.draws.extend((amount != 0).then_some(ListedDraw { at, by: None, draw }));
                 };
-                page.draws.push((at, Draw { original, wallet, amount }));
+                let mut rest = amount;
+                for (confirmed, amount) in self.late_parts(at, original, wallet)? {
+                    add(confirmed, amount);
+                    rest = rest.wrapping_sub(amount);
+                }
+                match late.get(&at).filter(|_| rest != 0) {
+                    Some(it) => add(self.confirmed_at(original, at, it)?.unwrap_or(at), rest),
+                    None => add(at, rest),
+                }
             }
         }
         let rest = SharedCursor::Unposted(Position::end_of(Timestamp::ZERO));
         Ok(rows.get(LISTED_MAX).map_or(rest, |it| SharedCursor::Draws(it.0)))
     }
 
-    /// The timestamp by which other groups know the draw that is noted `at`, if it is one of those that were posted
+    /// What each draw that was posted late has added to a note, with the timestamp by which other groups know it.
+    fn late_parts(
+        &self,
+        at: Timestamp,
+        original: Identity,
+        wallet: WalletId,
+    ) -> Result<Vec<(Timestamp, i64)>, Unreadable> {
+        let (tied, mut parts) =
+            (Position::end_of(at - Span::NANOSECOND)..=Position::end_of(at), vec![]);
+        for (&by, (confirmed, note)) in self.ledger.state.agreement.noted_late.range(tied) {
+            // The record comes before the commit, which a write-off may have taken.
+            if (by.timestamp, note.original) == (at, original)
+                && !self.ledger.book.tallies(&TallyRange::noted_by(by), 1)?.is_empty()
+            {
+                let own = note.amounts.iter().filter(|it| it.0 == wallet);
+                parts.extend(own.map(|it| (*confirmed, it.1)));
+            }
+        }
+        Ok(parts)
+    }
+
+    /// That timestamp for a note of release 0.4.0, which did not log it, if the draw is one of those that were posted
     /// `late` then. None if there is any doubt, since it is better counted twice than not at all.
     fn confirmed_at(
         &self,

@@ -12,7 +12,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::feed::Loss;
-use meridian_model::{Draw, GroupId, Identity, Position, WalletId};
+use meridian_model::{Draw, DrawNote, GroupId, Identity, Position, WalletId};
 use meridian_protocol::ports::{Book, Decision, Disagreement, Reconciling, Serial, Slot};
 use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
@@ -21,6 +21,7 @@ use super::Ledger;
 use super::pairs::{
     Baseline, Pair, Second, commit_hash, leg_hash, second_at_or_above, timestamp_of,
 };
+use super::repairs::{RepairRecord, Repairs};
 use super::unchecked::Unchecked;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -75,6 +76,13 @@ pub enum AgreementRecord {
     Overreleased(Vec<(Slot, Timestamp)>),
     /// Since format 27. Our legs of this transfer are to be posted here, which is above its timestamp.
     PostedLate(Position),
+    /// The same for a draw that we note. Other groups know it by the timestamp at which it was `confirmed`.
+    NotedLate {
+        position: Position,
+        confirmed: Timestamp,
+        note: DrawNote,
+    },
+    Repair(RepairRecord),
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -118,10 +126,15 @@ pub struct Agreement {
     /// Where to look for legs that are not at their transfer's timestamp. Only the book says whether they are there.
     #[borsh(skip)]
     pub posted_late: BTreeSet<(Identity, Timestamp)>,
+    /// See [`AgreementRecord::NotedLate`].
+    #[borsh(skip)]
+    pub noted_late: BTreeMap<Position, (Timestamp, DrawNote)>,
+    #[borsh(skip)]
+    pub repairs: Repairs,
 }
 
 impl Agreement {
-    /// A checkpoint of format 24 ends before it. It begins with the number of its parts, and only format 27 has several.
+    /// A checkpoint of format 24 ends before it. It begins with the number of its parts.
     pub fn read(reader: &mut impl io::Read) -> io::Result<Self> {
         let mut parts = [0];
         if reader.read(&mut parts)? == 0 {
@@ -143,20 +156,18 @@ impl Agreement {
         if parts >= [6] {
             agreement.posted_late = BTreeSet::deserialize_reader(reader)?;
         }
+        if parts >= [7] {
+            (agreement.noted_late, agreement.repairs) =
+                BorshDeserialize::deserialize_reader(reader)?;
+        }
         Ok(agreement)
     }
 
     pub fn write(&self, writer: &mut impl io::Write) -> io::Result<()> {
-        let later_parts = [
-            (self.unchecked.may_have_any(), borsh::to_vec(&self.unchecked)?),
-            (!self.lost_draws.is_empty(), borsh::to_vec(&self.lost_draws)?),
-            (!self.unposted.is_empty(), borsh::to_vec(&self.unposted)?),
-            (!self.overreleased.is_empty(), borsh::to_vec(&self.overreleased)?),
-            (!self.posted_late.is_empty(), borsh::to_vec(&self.posted_late)?),
-        ];
-        let needed = later_parts.iter().rposition(|it| it.0).map_or(0, |last| last + 1);
-        (1 + needed as u8, self).serialize(writer)?;
-        later_parts[..needed].iter().try_for_each(|it| writer.write_all(&it.1))
+        let Self { unchecked, lost_draws, unposted, overreleased, posted_late, .. } = self;
+        (7u8, self, unchecked, lost_draws, unposted, overreleased, posted_late)
+            .serialize(writer)?;
+        (&self.noted_late, &self.repairs).serialize(writer)
     }
 
     pub fn pair(&self, peer: GroupId) -> Pair {
@@ -173,11 +184,12 @@ impl Agreement {
         self.half_applied.get(&transfer.identity) == Some(&outcome.timestamp)
     }
 
-    /// The wallets and amounts of the draws on this original that the group has lost.
-    pub fn lost_draws_on(&self, original: Position) -> impl Iterator<Item = (WalletId, i64)> {
+    /// The draws on this original that the group has lost.
+    pub fn lost_draws_on(&self, original: Position) -> impl Iterator<Item = Draw> {
         let later = self.lost_draws.range((original.identity, 0, Timestamp::ZERO)..);
         let all = later.take_while(move |(key, _)| key.0 == original.identity);
-        all.filter(move |(key, _)| key.2 > original.timestamp).map(|(key, &amount)| (key.1, amount))
+        all.filter(move |(key, _)| key.2 > original.timestamp)
+            .map(|(&(original, wallet, _), &amount)| Draw { original, wallet, amount })
     }
 
     pub fn has_lost_draw_since(&self, identity: Identity, stamp: Timestamp) -> bool {
@@ -237,7 +249,6 @@ impl<B: Book> Ledger<B> {
         agreement.losses.push(Loss { after, group, term });
         let peers = (0..self.sharding.groups).filter(|&peer| peer != group);
         agreement.begin_round(peers.map(|peer| (peer, after)));
-        self.book.count_holds_apart();
     }
 
     pub(super) fn apply_agreement(&mut self, record: AgreementRecord) {
@@ -276,7 +287,6 @@ impl<B: Book> Ledger<B> {
                 agreement.begin_round(peers.into_iter());
                 agreement.valid_from = agreement.valid_from.max(until);
                 (agreement.disagreement, agreement.must_skip_terms) = (None, true);
-                self.book.count_holds_apart();
             }
             AgreementRecord::HalfApplied(found) => {
                 for Position { timestamp, identity } in found {
@@ -295,10 +305,11 @@ impl<B: Book> Ledger<B> {
             AgreementRecord::Unposted { peer, lost } => {
                 agreement.unposted.extend(lost.into_iter().map(|it| (peer, it)));
             }
-            AgreementRecord::Overreleased(found) => {
-                agreement.overreleased.extend(found);
-                self.book.count_holds_apart();
+            AgreementRecord::Overreleased(found) => agreement.overreleased.extend(found),
+            AgreementRecord::NotedLate { position, confirmed, note } => {
+                agreement.noted_late.insert(position, (confirmed, note));
             }
+            AgreementRecord::Repair(record) => self.apply_repair(record),
             AgreementRecord::PostedLate(Position { timestamp, identity }) => {
                 agreement.posted_late.insert((identity, timestamp));
             }

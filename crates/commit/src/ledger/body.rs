@@ -231,6 +231,10 @@ impl Body {
         postings
     }
 
+    pub fn note(&self) -> Option<DrawNote> {
+        Unpacker(self.content(|_| {}).0).note()
+    }
+
     /// What it draws on, if this group has been told.
     pub fn original(&self) -> Option<Identity> {
         let (identity, content) = self.unpack(|_, _| ());

@@ -16,7 +16,8 @@ use meridian_time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::checks::require;
-use super::{Flaw, Ledger, Posting, Prepared, State, tallies_of};
+use super::posting::tallies_of;
+use super::{Flaw, Ledger, Posting, Prepared, State};
 
 /// So many wallets are read in one step, in about 0.15 ms. With fewer there would be so many sums
 /// that a posting would miss the cache for its own.
@@ -169,7 +170,8 @@ impl<B: Book> Ledger<B> {
                 history = history.wrapping_sub(posting_digest(slot, position, change));
             });
             let position = Position { timestamp, identity };
-            for (key, amount) in tallies_of(&self.book, position, content) {
+            let is_old = self.state.agreement.repairs.is_old(number);
+            for (key, amount) in tallies_of(&self.book, position, content, is_old) {
                 history = history.wrapping_sub(tally_digest(key, amount));
             }
             if attempt.owner == self.group {

@@ -20,6 +20,7 @@ mod postings;
 mod reads;
 mod record;
 mod rejections;
+mod repairs;
 mod restore;
 mod rides;
 mod ring;
@@ -46,9 +47,9 @@ use entry::{Item, Items};
 pub use pairs::{Baseline, Second, second_at_or_above, second_at_or_below, timestamp_of};
 use participant_votes::ParticipantVotes;
 pub use participant_votes::VoteState;
-pub use posting::tallies_of;
 pub use record::{PrepareNumber, Record};
 use rejections::Rejections;
+pub use repairs::RepairRecord;
 pub use rides::DependencyState;
 use rides::Rides;
 pub(crate) use ring::Ring;
@@ -105,9 +106,7 @@ pub struct Ledger<B> {
 
 impl<B: Book> Ledger<B> {
     pub fn new(group: GroupId, sharding: Sharding, mut book: B, state: State) -> Self {
-        if !state.agreement.losses.is_empty() || !state.agreement.overreleased.is_empty() {
-            book.count_holds_apart();
-        }
+        book.count_holds_apart(state.agreement.may_have_hold_below_zero(book.held_horizon()));
         let prepared_bytes = state.prepared.iter().map(|(_, it)| it.body.bytes()).sum();
         Self {
             group,

@@ -10,11 +10,18 @@ use meridian_time::Timestamp;
 
 use super::agreement::Summing;
 use super::checks::{self, Legs, require};
+use super::repairs::old_draws;
 use super::{Digests, Flaw, Ledger, NOT_OPEN, Posting, PrepareNumber, digest};
 
 /// What a commit at `position` adds to this book's tallies. `content` is its packed transfer, or what a
 /// participant has of it. Nothing else matters, so a book can be rebuilt from decisions in any order.
-pub fn tallies_of(book: &impl Book, position: Position, content: &[u8]) -> Vec<(TallyKey, i64)> {
+/// `is_old` if [an earlier release](super::repairs) prepared it.
+pub(super) fn tallies_of(
+    book: &impl Book,
+    position: Position,
+    content: &[u8],
+    is_old: bool,
+) -> Vec<(TallyKey, i64)> {
     let Some(plan) = Unpacker(content).plan() else { return vec![] };
     let (Position { timestamp: at, identity }, mut tallies) = (position, Vec::with_capacity(8));
     let transfer = Unpacker(content).transfer(identity);
@@ -43,8 +50,10 @@ pub fn tallies_of(book: &impl Book, position: Position, content: &[u8]) -> Vec<(
     if let Some((transfer, original)) = transfer.zip(original)
         && let Some(slot) = book.find(original.owner)
     {
-        for (wallet, amount) in meridian_money::draws(&transfer) {
-            tallies.extend(tallies_of_draw(slot, position, Draw { original, wallet, amount }));
+        let add = |draw| tallies.extend(tallies_of_draw(slot, position, draw));
+        match is_old {
+            true => old_draws(&transfer).for_each(add),
+            false => meridian_money::draws(&transfer).for_each(add),
         }
     }
     tallies
@@ -63,11 +72,16 @@ pub(super) fn tallies_of_note(
 pub(super) fn tallies_of_draw(
     slot: Slot,
     by: Position,
-    Draw { original, wallet, amount }: Draw,
+    draw @ Draw { original, wallet, amount }: Draw,
 ) -> impl Iterator<Item = (TallyKey, i64)> {
     let apart =
         (by.identity.owner != original.owner).then(|| Tally::draw(slot, by, original.id, wallet));
-    [Tally::Drawn { original, wallet }].into_iter().chain(apart).map(move |it| (it.key(), amount))
+    let sums = [
+        (Tally::Drawn { original, wallet }, draw.taken()),
+        (Tally::Ended { hold: original }, draw.ends_hold().into()),
+    ];
+    let all = sums.into_iter().chain(apart.map(|it| (it, amount)));
+    all.filter(|it| it.1 != 0).map(|(tally, amount)| (tally.key(), amount))
 }
 
 #[cold]
@@ -78,8 +92,13 @@ fn may_pass_limit(content: &[u8], wallet: WalletId) -> bool {
 }
 
 #[cold]
-fn add_tallies(book: &mut impl Book, digests: &mut Digests, position: Position, content: &[u8]) {
-    for (key, amount) in tallies_of(book, position, content) {
+fn add_tallies(
+    book: &mut impl Book,
+    digests: &mut Digests,
+    (position, content): (Position, &[u8]),
+    is_old: bool,
+) {
+    for (key, amount) in tallies_of(book, position, content, is_old) {
         digests.tally(key, amount);
         book.add_to_tally(key, amount, position.timestamp);
     }
@@ -151,7 +170,8 @@ impl<B: Book> Ledger<B> {
                 book.decide_packed(&decision);
             }
             if !content.is_empty() && (!is_own || legs.rest().may_have_plan()) {
-                add_tallies(book, digests, position, content);
+                let is_old = state.agreement.repairs.is_old(number);
+                add_tallies(book, digests, (position, content), is_old);
             }
             if let Some((rule, wallet, slot)) = broken.filter(|_| state.breach.is_none()) {
                 // A wrong balance in this book would look the same, and is this replica's fault alone.

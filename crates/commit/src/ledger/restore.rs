@@ -13,8 +13,8 @@ use meridian_protocol::ports::{Book, Decision, Tally};
 use meridian_time::{Span, Timestamp};
 
 use super::checks::require;
-use super::posting::{tallies_of_draw, tallies_of_note};
-use super::{Flaw, Ledger, Posting, Record, tallies_of};
+use super::posting::{tallies_of, tallies_of_draw, tallies_of_note};
+use super::{Flaw, Ledger, Posting, Record};
 
 /// The draws that a restore has counted although some of their legs were lost. Those may follow at a later timestamp.
 #[derive(Default)]
@@ -24,6 +24,11 @@ struct TornDraw {
     original: Identity,
     amounts: BTreeMap<WalletId, i64>,
     posted: BTreeSet<WalletId>,
+}
+
+/// What is the same whichever release has listed the draw. Earlier ones had no end, and forwent the largest amount.
+fn amounts_of(draws: impl Iterator<Item = Draw>) -> BTreeMap<WalletId, i64> {
+    draws.map(|it| (it.wallet, it.taken())).filter(|it| (1..i64::MAX).contains(&it.1)).collect()
 }
 
 impl TornDraws {
@@ -100,7 +105,7 @@ impl<B: Book> Ledger<B> {
                     .iter()
                     .filter(|it| transfer.has_effect(it) && !missing.contains(it));
                 let (amounts, posted) = (
-                    meridian_money::draws(transfer).collect(),
+                    amounts_of(meridian_money::draws(transfer)),
                     posted.map(|it| it.wallet).collect(),
                 );
                 self.torn_draws.add(position.identity, TornDraw { original, amounts, posted });
@@ -164,7 +169,7 @@ impl<B: Book> Ledger<B> {
     fn restore_draws(&mut self, position: Position, legs: &[Leg], drawn: &[Draw]) {
         let Some(&Draw { original, .. }) = drawn.first() else { return };
         let (slot, mut tallies) = (self.book.find(original.owner), vec![]);
-        let amounts = drawn.iter().map(|it| (it.wallet, it.amount)).collect();
+        let amounts = amounts_of(drawn.iter().copied());
         let posted = legs.iter().map(|it| it.wallet).collect();
         let is_new = self.torn_draws.add(position.identity, TornDraw { original, amounts, posted });
         if legs.iter().all(|leg| leg.wallet != original.owner) {
@@ -187,7 +192,7 @@ impl<B: Book> Ledger<B> {
     }
 
     fn restore_tallies(&mut self, position: Position, content: &[u8], missing: &[Leg]) {
-        for (key, amount) in tallies_of(&self.book, position, content) {
+        for (key, amount) in tallies_of(&self.book, position, content, false) {
             let is_lost = |leg: &Leg| match Tally::of(key) {
                 Some(Tally::Drawn { original, .. }) => leg.wallet == original.owner,
                 Some(
@@ -196,7 +201,12 @@ impl<B: Book> Ledger<B> {
                     | Tally::Hold { slot, .. }
                     | Tally::Expiring { slot, .. },
                 ) => self.book.find(leg.wallet) == Some(slot),
-                Some(Tally::Amended { .. } | Tally::Noted { .. } | Tally::NotedBy { .. })
+                Some(
+                    Tally::Ended { .. }
+                    | Tally::Amended { .. }
+                    | Tally::Noted { .. }
+                    | Tally::NotedBy { .. },
+                )
                 | None => false,
             };
             if !missing.iter().any(is_lost) {
@@ -207,9 +217,6 @@ impl<B: Book> Ledger<B> {
                     .agreement
                     .lost_draws
                     .insert((original, wallet, position.timestamp), amount);
-            } else if let (Some(Tally::Expiring { expiry, slot }), 1..) = (Tally::of(key), amount) {
-                // Release 0.3.0 may have gone on to release this hold.
-                self.state.agreement.overreleased.insert((slot, expiry));
             }
         }
     }

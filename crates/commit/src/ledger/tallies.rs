@@ -1,6 +1,6 @@
 //! Answers from the book's tallies. The caller has made sure that nothing can change at or below `at`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use meridian_model::{
@@ -18,6 +18,8 @@ use super::Ledger;
 /// Captures may have paid any number of wallets that their hold does not name. Short reads skip those.
 const DRAWS_AT_ONCE: usize = 64;
 const HOLDS_AT_ONCE: usize = 1_024;
+/// A read of the past that needs more waits until the [scan of holds](super::repairs) has passed its wallet.
+const UNSCANNED_ROWS_MAX: usize = 4_096;
 
 impl<B: Book> Ledger<B> {
     pub fn wallet_at(&self, slot: Slot, at: Timestamp) -> Result<WalletState, Unreadable> {
@@ -30,20 +32,27 @@ impl<B: Book> Ledger<B> {
     /// The sum of the holds of which more had been released at `at` than was reserved. Release 0.3.0 did that
     /// to holds that a write-off had lost. Fingerprints count them, and must not change.
     fn held_below_zero(&self, slot: Slot, at: Timestamp) -> Result<i64, Unreadable> {
-        let (book, logged) = (&self.book, &self.state.agreement.overreleased);
-        let mut found = book.overreleased(slot..slot + 1, at.max(book.held_horizon()));
-        found.retain(|it| !logged.contains(it));
+        let (book, agreement) = (&self.book, &self.state.agreement);
+        let mut rows = vec![];
+        if agreement.repairs.is_unknown_at(slot, at, book.held_horizon()) {
+            rows = book.tallies(&TallyRange::holds_reaching(slot, at), UNSCANNED_ROWS_MAX)?;
+            if rows.len() == UNSCANNED_ROWS_MAX {
+                return Err(Unreadable);
+            }
+        } else {
+            let logged = agreement.overreleased.range((slot, at)..=(slot, Timestamp::MAX));
+            let found = book.overreleased(slot..slot + 1, at.max(book.held_horizon()));
+            for (_, expiry) in BTreeSet::from_iter(logged.copied().chain(found)) {
+                rows.extend(book.tallies(&TallyRange::holds_expiring(slot, expiry), usize::MAX)?);
+            }
+        }
         let mut holds = BTreeMap::<_, i64>::new();
-        for &(_, expiry) in logged.range((slot, at)..=(slot, Timestamp::MAX)).chain(&found) {
-            for (key, amount) in
-                book.tallies(&TallyRange::holds_expiring(slot, expiry), usize::MAX)?
+        for (key, amount) in rows {
+            if let Some(Tally::Hold { expiry, hold, at: changed, .. }) = Tally::of(key)
+                && changed <= at
             {
-                if let Some(Tally::Hold { hold, at: changed, .. }) = Tally::of(key)
-                    && changed <= at
-                {
-                    let sum = holds.entry((expiry, hold)).or_default();
-                    *sum = sum.wrapping_add(amount);
-                }
+                let sum = holds.entry((expiry, hold)).or_default();
+                *sum = sum.wrapping_add(amount);
             }
         }
         Ok(holds.into_values().filter(|&it| it < 0).fold(0, i64::saturating_add))
@@ -134,7 +143,7 @@ impl<B: Book> Ledger<B> {
     }
 
     /// What the hold reserves of the wallet after every commit so far.
-    pub fn reserved(
+    fn reserved(
         &self,
         wallet: WalletId,
         hold: Identity,
@@ -143,6 +152,18 @@ impl<B: Book> Ledger<B> {
         let Some(slot) = self.book.find(wallet) else { return Ok(0) };
         // Release 0.3.0 could release more than was reserved.
         Ok(self.book.tally_sum(&TallyRange::of_hold(slot, expiry, hold))?.max(0))
+    }
+
+    /// The same, unless a write-off has taken the wallet that the hold was placed on.
+    pub fn reservation(
+        &self,
+        (wallet, currency): (WalletId, Currency),
+        hold: Identity,
+        expiry: Timestamp,
+    ) -> Result<Option<i64>, Unreadable> {
+        let slot = self.book.find(wallet);
+        let slot = slot.filter(|&it| self.book.account(it).terms.currency == currency);
+        slot.map(|_| self.reserved(wallet, hold, expiry)).transpose()
     }
 
     /// The same, if it is anything. Without the expiry, it searches all the wallet's holds that have not expired.
@@ -196,45 +217,43 @@ impl<B: Book> Ledger<B> {
             return Ok(None);
         };
         let (transfer, timestamp) = (&decision.transfer, decision.outcome.timestamp);
-        let (mut range, mut drawn) =
-            (TallyRange::drawn_from(Position { timestamp, identity }), vec![]);
-        let mut wanted = transfer.legs.iter().map(|leg| leg.wallet);
-        while let Some(wallet) = wanted.find(|&it| drawn.last().is_none_or(|&(last, _)| last < it))
-        {
+        let Some(mut found) = Original::new(transfer, timestamp, currency) else { return Ok(None) };
+        let placed = Position { timestamp, identity };
+        let (mut range, mut wanted) =
+            (TallyRange::drawn_from(placed), transfer.legs.iter().map(|leg| leg.wallet));
+        loop {
+            let (tallies, mut last) = (self.book.tallies(&range, DRAWS_AT_ONCE)?, 0);
+            for &(key, amount) in &tallies {
+                match Tally::of(key) {
+                    Some(Tally::Drawn { wallet, .. }) => {
+                        found.count(wallet, amount);
+                        last = wallet;
+                    }
+                    Some(Tally::Ended { .. }) => found.end(),
+                    _ => {}
+                }
+            }
+            let next = wanted.find(|&it| it > last).filter(|_| tallies.len() == DRAWS_AT_ONCE);
+            let Some(wallet) = next else { break };
             range.keys.start = Tally::Drawn { original: identity, wallet }.key();
-            let tallies = self.book.tallies(&range, DRAWS_AT_ONCE)?;
-            drawn.extend(tallies.iter().filter_map(|&(key, amount)| match Tally::of(key)? {
-                Tally::Drawn { wallet, .. } => Some((wallet, amount)),
-                _ => None,
-            }));
-            if tallies.len() < DRAWS_AT_ONCE {
-                break;
+        }
+        for draw in self.state.agreement.lost_draws_on(placed) {
+            found.count(draw.wallet, draw.taken());
+            if draw.ends_hold() {
+                found.end();
             }
         }
-        let mut drawn = BTreeMap::from_iter(drawn);
-        for (wallet, amount) in self.state.agreement.lost_draws_on(Position { timestamp, identity })
-        {
-            let sum = drawn.entry(wallet).or_default();
-            *sum = sum.wrapping_add(amount);
-        }
-        Ok(Original::new(transfer, timestamp, currency, drawn).map(|it| (it, timestamp)))
+        Ok(Some((found, timestamp)))
     }
 
-    /// Adds what this book reserves for the original at `placed`, if that is a hold. It takes a read for each held wallet.
-    pub fn read_reserved(
-        &self,
-        original: &mut Original,
-        placed: Position,
-    ) -> Result<(), Unreadable> {
-        let Some(expiry) = original.expiry else { return Ok(()) };
-        let read = |wallet| Ok((wallet, self.reserved(wallet, placed.identity, expiry)?));
+    /// Adds what this book reserves for the original, if that is a hold. It takes a read for each held wallet.
+    pub fn read_reserved(&self, original: &mut Original, hold: Identity) -> Result<(), Unreadable> {
         // A restore can join the groups whose counts a write-off has left apart.
-        if expiry > self.state.closed {
-            let ours = original.payers().filter(|&it| self.sharding.group_of(it) == self.group);
+        if let Some(expiry) = original.expiry.filter(|&it| it > self.state.closed) {
+            let ours = original.payers().filter(|it| self.sharding.group_of(it.0) == self.group);
+            let read = |payer: (_, _)| Ok((payer.0, self.reservation(payer, hold, expiry)?));
             original.reserved = ours.map(read).collect::<Result<_, _>>()?;
         }
-        let lost = self.state.agreement.lost_draws_on(placed);
-        original.over_reserved = lost.map(|it| read(it.0)).collect::<Result<_, _>>()?;
         Ok(())
     }
 }

@@ -134,6 +134,8 @@ pub enum Read<'a> {
     States(&'a [WalletId], Timestamp),
     /// So many rows at this timestamp.
     Page(Scan, Timestamp, u32),
+    /// The first so many.
+    Tallies(&'a TallyRange, usize),
 }
 
 /// Why a replica is out of service.
@@ -287,9 +289,9 @@ pub trait Book {
     /// The wallets and expiries, from this one on, of the reservations that are below zero. It needs no disk,
     /// and is complete from [`Book::held_horizon`] on.
     fn overreleased(&self, slots: Range<Slot>, from: Timestamp) -> Vec<(Slot, Timestamp)>;
-    /// Until this is called, those two see only the sum of a wallet's holds with one expiry. The first call reads
-    /// all holds that have not expired.
-    fn count_holds_apart(&mut self);
+    /// Only while this is on do those two see a hold that is below zero. To turn it on reads all holds that have
+    /// not expired.
+    fn count_holds_apart(&mut self, is_on: bool);
     /// No later than the book's newest commit.
     fn held_horizon(&self) -> Timestamp;
     /// Of every commit so far. It needs no disk.

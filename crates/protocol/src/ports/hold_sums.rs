@@ -1,5 +1,5 @@
-//! What each open hold reserves, for a book whose group has lost history. Release 0.3.0 could release a hold
-//! that such a book lacked, and a sum by expiry hides that behind any other hold with the same expiry.
+//! What each open hold reserves, for a book that may have a hold below zero. Release 0.3.0 could release
+//! more than was reserved, and a sum by expiry hides that behind any other hold with the same expiry.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};

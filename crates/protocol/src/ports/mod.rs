@@ -396,6 +396,7 @@ pub enum Safeguard {
     Tokens,
     /// Without it entries are compared by their terms and indexes alone.
     Chain,
-    /// Without it a participant releases what a hold does not reserve there, as release 0.3.0 did.
-    Reservations,
+    /// Without it a group leaves the damage that release 0.3.0 left after a write-off. It releases what is not
+    /// reserved, notes no draw or late posting, looks for no lost leg, and begins no repair.
+    Aftermath,
 }

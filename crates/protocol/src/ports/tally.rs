@@ -22,7 +22,9 @@ const TALLIED_WALLETS_MAX: usize = 512;
 pub enum Tally {
     /// How much captures, voids and refunds have taken of one leg. The original's owner keeps it.
     Drawn { original: Identity, wallet: WalletId },
-    /// One commit's part of that, if it has another owner, whose group may lose it. Only a backup reads it.
+    /// One, for each void or final capture of the hold. Its owner keeps it, next to those.
+    Ended { hold: Identity },
+    /// One commit's part of both, if it has another owner, whose group may lose it. Only a backup reads it.
     /// `slot` is that of the original's owner, and `by` a hash of the commit's identity.
     Draw { slot: Slot, at: Timestamp, by: u64, original: TransferId, wallet: WalletId },
     ///  The same in a participant's book, in case the original's group should lose it.
@@ -96,6 +98,9 @@ impl Tally {
             Self::Drawn { original: Identity { owner, id }, wallet } => {
                 first(&[DRAWN, owner, (id >> 64) as u64, id as u64, wallet])
             }
+            Self::Ended { hold: Identity { owner, id } } => {
+                [DRAWN, owner, (id >> 64) as u64, id as u64, 0, 1]
+            }
             Self::Draw { slot, at, by, original, wallet } => [
                 DRAW + u64::from(slot),
                 word(at),
@@ -135,6 +140,7 @@ impl Tally {
         let slot = head as Slot;
         let amended = |amendment| Self::Amended { slot, at: timestamp(!a), amendment };
         Some(match head - u64::from(slot) {
+            DRAWN if e == 1 => Self::Ended { hold: identity(a, b, c) },
             DRAWN => Self::Drawn { original: identity(a, b, c), wallet: d },
             DRAW => Self::Draw {
                 slot,

@@ -2,7 +2,7 @@
 //! each wallet, and the terms that have changed. Wallets that have neither take no room.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
@@ -92,8 +92,6 @@ impl Parity for Amendments {
 struct Part {
     /// By wallet and expiry.
     reserved: BTreeMap<(Slot, Timestamp), i64>,
-    /// Those that are below zero.
-    negative: BTreeSet<(Slot, Timestamp)>,
     /// For each wallet in `reserved`. A question outside the span moves it, at the cost of what expires in between.
     held: CheckedMap<Held, { PART_WALLETS / 64 }>,
     amended: CheckedMap<Amendments, { PART_WALLETS / 64 }>,
@@ -197,25 +195,13 @@ impl TallyIndex {
     #[inline]
     pub fn unspendable(&self, slot: Slot, at: Timestamp) -> i64 {
         let held = self.held(slot, at);
-        if let Some(apart) = &self.apart {
-            return apart
-                .below_zero(slot..slot + 1, at)
-                .map(|it| it.1)
-                .fold(held, i64::saturating_sub);
-        }
-        let Some(part) = self.part(slot).filter(|it| !it.negative.is_empty()) else { return held };
-        let negative = part.negative.range((slot, at)..=(slot, Timestamp::MAX));
-        negative.fold(held, |held, key| held.saturating_sub(part.reserved[key]))
+        let Some(apart) = &self.apart else { return held };
+        apart.below_zero(slot..slot + 1, at).map(|it| it.1).fold(held, i64::saturating_sub)
     }
 
     /// See [`Book::overreleased`](super::Book::overreleased).
     pub fn overreleased(&self, slots: Range<Slot>, from: Timestamp) -> Vec<(Slot, Timestamp)> {
-        if let Some(apart) = &self.apart {
-            return apart.below_zero(slots, from).map(|it| it.0).collect();
-        }
-        let keys = (slots.start, from)..(slots.end, from);
-        let negative = self.parts_of(slots).flat_map(|it| it.negative.range(keys.clone()));
-        negative.filter(|it| it.0 < keys.end.0 && it.1 >= from).copied().collect()
+        self.apart.iter().flat_map(|it| it.below_zero(slots.clone(), from)).map(|it| it.0).collect()
     }
 
     #[inline]
@@ -265,10 +251,6 @@ impl Part {
         self.held.insert(slot, held);
         let reserved = self.reserved.entry((slot, expiry)).or_default();
         *reserved = reserved.wrapping_add(amount);
-        match *reserved {
-            ..0 => self.negative.insert((slot, expiry)),
-            0.. => self.negative.remove(&(slot, expiry)),
-        };
         if *reserved == 0 {
             self.reserved.remove(&(slot, expiry));
             if self.reservations(slot, Timestamp::ZERO).next().is_none() {
@@ -365,12 +347,12 @@ fn the_index_agrees_with_a_plain_sum_and_forgets_what_has_expired() {
 /// Release 0.3.0 has voided a hold of 1,000 that this book had lost, and a hold of 700 has followed.
 #[cfg(test)]
 fn with_a_lost_hold_voided() -> TallyIndex {
-    let mut index = TallyIndex::default();
-    for (expiry, amount) in [(5, -1_000), (9, 700)] {
-        index.restore(
-            Tally::Expiring { expiry: Timestamp::from_nanos(expiry), slot: 1 }.key(),
-            amount,
-        );
+    let mut index = TallyIndex { apart: Some(HoldSums::default()), ..TallyIndex::default() };
+    for (id, expiry, amount) in [(1, 5, -1_000), (2, 9, 700)] {
+        let (expiry, at) = (Timestamp::from_nanos(expiry), Timestamp::ZERO);
+        let hold = meridian_model::Identity { owner: 1, id };
+        index.add(Tally::Hold { slot: 1, expiry, hold, at }.key(), amount, at);
+        index.add(Tally::Expiring { expiry, slot: 1 }.key(), amount, at);
     }
     index
 }

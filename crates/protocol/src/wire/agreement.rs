@@ -27,10 +27,10 @@ pub enum AgreementMessage {
         found: Vec<Position>,
         next: Option<Cursor>,
     },
-    /// "This hold of yours reserves no more than so much of these wallets of ours."
+    /// "This hold of yours reserves just so much of these wallets of ours." It is `None` for one that we lack.
     Reserved {
         hold: Identity,
-        amounts: BTreeMap<WalletId, i64>,
+        amounts: BTreeMap<WalletId, Option<i64>>,
     },
     /// "We have restarted. Do you know of an attempt that our log has lost?"
     Check(RestartCheck),
@@ -115,10 +115,18 @@ pub struct SharedPage {
     /// The lister's confirmed transfers, each with a wallet of the asker's that has a leg in it.
     pub transfers: Vec<(Position, WalletId)>,
     /// What was confirmed of the asker's originals, and when.
-    pub draws: Vec<(Timestamp, Draw)>,
+    pub draws: Vec<ListedDraw>,
     /// The asker's transfers whose legs the lister has lost.
     pub unposted: Vec<Position>,
     pub next: SharedCursor,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ListedDraw {
+    pub at: Timestamp,
+    /// A note does not say.
+    pub by: Option<Identity>,
+    pub draw: Draw,
 }
 
 impl AgreementMessage {
@@ -141,12 +149,14 @@ impl AgreementMessage {
                     && transfers
                         .iter()
                         .all(|it| sharding.group_of(it.1) == recipient && is_stamp(it.0.timestamp))
-                    && draws
-                        .iter()
-                        .all(|(at, it)| is_ours(it.original) && is_stamp(*at) && it.amount > 0)
+                    && draws.iter().all(|it| {
+                        is_ours(it.draw.original) && is_stamp(it.at) && it.draw.amount != 0
+                    })
             }
             Self::Reserved { hold, amounts } => {
-                is_ours(*hold) && amounts.len() <= LEGS_MAX && amounts.values().all(|&it| it >= 0)
+                is_ours(*hold)
+                    && amounts.len() <= LEGS_MAX
+                    && amounts.values().flatten().all(|&it| it >= 0)
             }
             Self::FindLegs(LegsQuestion { position, legs, .. }) => {
                 is_stamp(position.timestamp)

@@ -364,6 +364,7 @@ mod tests {
                     Box::new(GroupPlan {
                         own: meridian_model::Plan { steps, hold: None },
                         draw: None,
+                        ends_hold: bit(0),
                     })
                 }),
             }

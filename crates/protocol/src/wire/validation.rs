@@ -168,7 +168,7 @@ fn are_in_form(legs: &[Leg]) -> bool {
         && legs.iter().all(|leg| leg.change != i64::MIN)
 }
 
-fn goes_with(GroupPlan { own, draw }: &GroupPlan, legs: &[Leg]) -> bool {
+fn goes_with(GroupPlan { own, draw, .. }: &GroupPlan, legs: &[Leg]) -> bool {
     let has_own = |draw: &Transfer| {
         draw.operation.as_ref().is_some_and(|it| {
             own.steps.iter().all(|step| it.plan.action_on(step.wallet) == step.action)

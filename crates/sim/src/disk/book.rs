@@ -411,10 +411,12 @@ impl Book for MemoryBook {
         self.0.lock().index.overreleased(slots, from)
     }
 
-    fn count_holds_apart(&mut self) {
+    fn count_holds_apart(&mut self, is_on: bool) {
         let Pages { live, index, .. } = &mut *self.0.lock();
         let horizon = index.horizon();
-        if index.apart.is_none() {
+        if !is_on {
+            index.apart = None;
+        } else if index.apart.is_none() {
             let sums = index.apart.insert(Default::default());
             live.tallies.iter().for_each(|(&key, &amount)| sums.add(key, amount, horizon));
         }

@@ -215,8 +215,8 @@ impl Book for NodeBook {
         self.ask("reservations below zero:", |it| it.overreleased(slots.clone(), from))
     }
 
-    fn count_holds_apart(&mut self) {
-        self.write(|it| it.count_holds_apart());
+    fn count_holds_apart(&mut self, is_on: bool) {
+        self.write(|it| it.count_holds_apart(is_on));
     }
 
     /// After a start, the store's is later than the model's.

@@ -184,6 +184,11 @@ pub struct World {
 
 impl World {
     /// A newly founded cluster, at the moment its nodes start.
+    /// Nodes that start from now on have every safeguard of the engine.
+    pub fn put_safeguard_back(&mut self) {
+        self.options.without.take_if(|it| matches!(it, Safeguard::Engine(_)));
+    }
+
     pub fn new(shape: Shape, seed: u64, options: Options) -> Self {
         let (file, mut dice) = (shape.cluster_file(), Dice::new(seed));
         let mut disk_dice = Dice::new(seed.reverse_bits());

@@ -2,6 +2,7 @@
 
 use meridian_model::*;
 use meridian_sim::{Fault, Loss, Violation, Weather, play_the_operator};
+use meridian_time::Span;
 
 use crate::operations::{capture, hold, pay, refund};
 use crate::story::{Ending, MOMENT, SECOND, Story};
@@ -80,4 +81,69 @@ fn a_draw_that_was_posted_late_counts_once_after_a_write_off_of_its_owners_group
 #[test]
 fn a_draw_that_only_its_late_posting_has_kept_still_counts() -> Ending {
     counts_once(true)
+}
+
+/// The courier owns a refund of 6 out of 9. The payer's group posts its leg late, and hears no more of the
+/// courier's group. So it has not been told of the leg that it lost when the shop's group asks for its notes.
+#[test]
+fn a_late_note_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
+    for seed in 1..=40 {
+        let mut story = Story::begin(seed)?;
+        let ([shop], [payer], [courier]) =
+            (story.open(0, [100]), story.open(1, [100]), story.open(2, [100]));
+        let paid = story.apply(shop, pay(&[(shop, 9), (payer, -18), (courier, 9)]));
+        assert_eq!(story.verdict(paid), Verdict::Confirmed);
+        let original = story.identity(paid);
+        let draw = |story: &mut Story, amount: i64| {
+            let legs = [(shop, -amount), (payer, 2 * amount), (courier, -amount)];
+            let call = story.apply(courier, refund(original, &legs));
+            let Reply::Transfer(outcome) = story.reply(call) else { panic!("it has no outcome") };
+            outcome.reason
+        };
+        let [shops, payers, couriers] = [0, 1, 2].map(|group| story.nodes(group));
+        let cut_off = |story: &mut Story| payers.map(|node| story.mute(node, &couriers));
+        story.wait(SECOND)?;
+        story.stop(&shops[2..]);
+        story.world.inject(Fault::SlowDisk { node: payers[0], length: MOMENT * 30 });
+        let weather = Weather { repeated: 100, delay: SECOND * 60, ..Weather::default() };
+        story.world.inject(Fault::Weather { weather, length: MOMENT * 2 });
+        assert_eq!(draw(&mut story, 6), None);
+        story.stop(&payers);
+
+        story.world.inject(Fault::Mend);
+        story.stop(&shops[2..]);
+        cut_off(&mut story);
+        for node in payers {
+            let loss = if node == payers[0] { Loss::Unsynced } else { Loss::Everything };
+            story.world.inject(Fault::Start { node, loss });
+        }
+        for _ in 0..2 {
+            story.wait(SECOND * 6)?;
+            play_the_operator(&mut story.world, &|node, _| payers[1..].contains(&node));
+        }
+        story.wait(SECOND * 2)?;
+        story.resume(1)?;
+        story.wait(SECOND * 45)?;
+        story.stop(&shops);
+        story.world.inject(Fault::Mend);
+        story.stop(&shops);
+        let end = story.world.now() + SECOND * 10;
+        while story.count("legs_posted_late") == 0 && story.world.now() < end {
+            story.wait(Span::from_micros(100))?;
+        }
+        if story.count("legs_posted_late") == 0 {
+            continue;
+        }
+        story.start_all(&shops[..2]);
+        cut_off(&mut story);
+        for _ in 0..3 {
+            story.wait(SECOND * 6)?;
+            play_the_operator(&mut story.world, &|node, _| shops[..2].contains(&node));
+        }
+        story.world.inject(Fault::Mend);
+        story.wait(SECOND * 15)?;
+        assert_eq!([4, 3].map(|it| draw(&mut story, it)), [Some(Reason::Exceeded), None]);
+        return Ok(());
+    }
+    panic!("no copy came after the write-off");
 }

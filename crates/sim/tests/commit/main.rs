@@ -3,6 +3,7 @@
 mod deadlines;
 mod dependency_cycles;
 mod disagreements;
+mod ended_holds;
 mod far_participant;
 mod far_reads;
 mod feed_pages;
@@ -21,7 +22,10 @@ mod openings;
 mod operations;
 mod orphaned_prepare;
 mod overflow;
+mod repairs;
 mod returning_holds;
+mod several_write_offs;
+mod shop;
 mod stopped_payer;
 mod story;
 mod write_offs;

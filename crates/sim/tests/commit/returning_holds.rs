@@ -102,27 +102,33 @@ fn a_written_off_disk_does_not_bring_back_a_hold_after_its_final_capture() -> En
     end_a_hold_that_a_written_off_disk_brings_back(false)
 }
 
-/// The void forgoes the sponsor's share, and the sponsor's group refuses a step on a wallet that it lacks.
+/// The sponsor's group can take no step on a wallet that it lacks, or that has been opened anew in dollars.
 #[test]
-#[should_panic(expected = "the hold cannot be voided")]
-fn known_bug_a_hold_on_a_wallet_whose_opening_was_lost_cannot_be_voided() {
-    let mut story = Story::begin(1).unwrap();
-    let ([shop], [payer]) = (story.open(0, [0]), story.open(1, [1_000]));
-    let [first, second, behind] = story.nodes(2);
-    story.wait(SECOND).unwrap();
-    story.stop(&[behind]);
-    let [sponsor] = story.open(2, [100]);
-    let legs = [(shop, 1_000), (payer, -900), (sponsor, -100)];
-    let placed = story.apply(shop, hold(&legs, SECOND * 10_000));
-    assert_eq!(story.verdict(placed), Verdict::Confirmed);
-    story.wait(SECOND).unwrap();
-    story.stop(&[first, second]);
-    story.write_off(&[first, second]).unwrap();
+fn a_hold_on_a_wallet_whose_opening_was_lost_can_be_voided() -> Ending {
+    for is_opened_anew in [false, true] {
+        let mut story = Story::begin(1)?;
+        let ([shop], [payer]) = (story.open(0, [0]), story.open(1, [1_000]));
+        let [first, second, behind] = story.nodes(2);
+        story.wait(SECOND)?;
+        story.stop(&[behind]);
+        let [sponsor] = story.open(2, [100]);
+        let legs = [(shop, 1_000), (payer, -900), (sponsor, -100)];
+        let placed = story.apply(shop, hold(&legs, SECOND * 10_000));
+        assert_eq!(story.verdict(placed), Verdict::Confirmed);
+        story.wait(SECOND)?;
+        story.stop(&[first, second]);
+        story.write_off(&[first, second])?;
+        if is_opened_anew {
+            let terms =
+                Terms { currency: Currency(*b"USD"), opening_balance: 0, overdraft_limit: 0 };
+            let opened = story.ask(2, Request::Open { terms, wallets: vec![sponsor] });
+            assert!(matches!(story.reply(opened), Reply::Opened { .. }));
+        }
 
-    let mut it = Order { hold: story.identity(placed), story, shop, payer, sponsor };
-    assert_eq!(it.held(), 900);
-    let void = it.story.apply(shop, Kind::Void { hold: it.hold });
-    let refusal = Reply::Failed(Failure::Invalid(Invalid::UnknownWallet { wallet: sponsor }));
-    assert_ne!(it.story.reply(void), refusal, "the hold cannot be voided");
-    assert_eq!(it.held(), 0);
+        let mut it = Order { hold: story.identity(placed), story, shop, payer, sponsor };
+        assert_eq!(it.held(), 900);
+        assert!(it.confirms(Kind::Void { hold: it.hold }));
+        assert_eq!((it.held(), it.confirms(Kind::Void { hold: it.hold })), (0, false));
+    }
+    Ok(())
 }

@@ -132,7 +132,7 @@ fn an_attempt_that_its_participant_has_aborted_does_not_commit_after_a_write_off
 }
 
 /// Alice pays Bob, whose group then stops. Only its followers have the Prepare, and a copy of that may be very late.
-fn pay_beside_a_late_copy(story: &mut Story) -> Result<(CallId, WalletId), Violation> {
+pub fn pay_beside_a_late_copy(story: &mut Story) -> Result<(CallId, WalletId), Violation> {
     let ([alice], [bob], nodes) = (story.open(0, [100]), story.open(1, [0]), story.nodes(1));
     story.wait(SECOND)?;
     story.world.inject(Fault::SlowDisk { node: nodes[0], length: MOMENT * 10 });
@@ -154,7 +154,7 @@ fn lose_a_leg_beside_a_late_copy(seed: u64) -> Result<(Story, CallId, WalletId),
 
 /// Whether a resend and a lookup say that the transfer is confirmed. If not, they say that it is half applied.
 #[track_caller]
-fn is_called_whole(story: &mut Story, payment: CallId) -> bool {
+pub fn is_called_whole(story: &mut Story, payment: CallId) -> bool {
     let (resent, found) = (story.repeat(payment), story.look_up(payment));
     if resent == story.half_applied(payment) {
         assert_eq!(found, resent);

@@ -381,9 +381,11 @@ impl meridian_engine::Book for Book {
         self.index.overreleased(slots, from)
     }
 
-    fn count_holds_apart(&mut self) {
+    fn count_holds_apart(&mut self, is_on: bool) {
         let (past, horizon) = (self.past.get_mut(), self.index.horizon());
-        if self.index.apart.is_none()
+        if !is_on {
+            self.index.apart = None;
+        } else if self.index.apart.is_none()
             && let Ok(mut sums) = self.shelf.check(past.edition.archive.hold_sums(horizon))
         {
             for Memtable { tallies, .. } in past.memtables(&self.active) {

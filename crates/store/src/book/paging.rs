@@ -163,6 +163,9 @@ impl Book {
                 let slots = wallets.iter().filter_map(|wallet| self.wallets.find(*wallet));
                 Some(Missing::States(slots.collect(), at))
             }
+            Read::Tallies(range, limit) => {
+                runs.has_tallies().then(|| Missing::Tallies(range.clone(), limit))
+            }
             Read::Page(Scan::Holds { wallet, after }, at, limit) => {
                 let range = TallyRange::holds_after(self.wallets.find(wallet)?, after, at);
                 runs.has_tallies().then_some(Missing::Tallies(range, limit as usize))

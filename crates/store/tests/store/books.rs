@@ -445,7 +445,7 @@ fn holds_that_are_counted_apart_are_read_from_runs_and_from_memory() {
     let (_node, mut book) = Node::open(folder.path());
     change(&mut book, 11, &[(3, 99, -20), (5, 99, -100)]);
     assert_eq!(book.unspendable(1, at(11)), 110);
-    book.count_holds_apart();
+    book.count_holds_apart(true);
     change(&mut book, 12, &[(3, 99, -5)]);
     assert_eq!([0, 1].map(|slot| book.unspendable(slot, at(12))), [605, 605]);
     assert_eq!(book.overreleased(0..2, at(12)), [(0, at(99)), (1, at(99))]);
