@@ -5,7 +5,8 @@
 //! Each token may owe only as much as is then left for the others, and one that owes nothing is always let in.
 //! A token's share is split by the originals' owners in the same way, since many callers may use one token.
 //!
-//! Each participant also notes the whole of a draw, so the work of a wide one grows with its groups. That counts here too.
+//! Each participant also notes the whole of a draw, so its work grows with its groups. That counts here too.
+//! Every draw is charged, however narrow, for what it takes beyond a card capture's [`ALLOWANCE`].
 //!
 //! A lookup is as small, and its answer has all those legs. So lookups have such a limit too.
 
@@ -22,8 +23,20 @@ use crate::wire::{Answer, TokenTag};
 const LIMIT: Meter = Metered::WideTransfer.limit();
 /// To read and plan so many legs is about as much work as to post one.
 const READS_PER_LEG: usize = 8;
-/// The same for so many legs of a note. The limits allow for as many notes of each draw.
+/// The same for so many legs of a note.
 const NOTES_PER_LEG: usize = 16;
+/// In legs. It covers a capture that names none of its eight, even if each is in a group that notes it.
+const ALLOWANCE: usize = 8 + 8 * 8 / NOTES_PER_LEG;
+
+/// The legs of a request, of the original that was read for it, and of its plan or answer.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    pub asked: usize,
+    pub read: usize,
+    pub planned: usize,
+    /// How many groups will note it.
+    pub notes: usize,
+}
 
 #[derive(Default)]
 pub struct WideDraws {
@@ -61,18 +74,21 @@ impl WideDraws {
     }
 
     fn is_spent(&self, token: TokenTag, owner: WalletId, now: Monotonic) -> bool {
+        let burst = time_for(LIMIT.under_way * LEGS_PER_WEIGHT);
+        if self.paid_until <= now + burst {
+            return false;
+        }
         let (mut of_token, mut of_owner) = (Span::ZERO, Span::ZERO);
         for debt in self.debts.iter().filter(|it| it.token == token && it.paid_at > now) {
             let unpaid = debt.cost.min(debt.paid_at - now);
             of_token += unpaid;
             of_owner += if debt.owner == owner { unpaid } else { Span::ZERO };
         }
-        let burst = time_for(LIMIT.under_way * LEGS_PER_WEIGHT);
         of_token + of_owner > burst * 2
             || of_token > Span::ZERO && self.paid_until - now + of_token > burst * 4
     }
 
-    /// Whether a draw may be planned, by the legs of its request and of its original.
+    /// Whether a draw is worth planning, by the legs of its request and of its original.
     pub fn admits(
         &mut self,
         token: TokenTag,
@@ -90,40 +106,22 @@ impl WideDraws {
         !self.is_spent(token, original.owner, now)
     }
 
-    /// By the legs of its plan too. Each of the node's `lanes` has an equal share of the limit.
-    pub fn charge(
+    /// Whether a planned draw may go on. If so it is charged. Each of the node's `lanes` has an equal share of the limit.
+    pub fn takes(
         &mut self,
         token: TokenTag,
         owner: WalletId,
-        [asked, read, planned]: [usize; 3],
-        lanes: usize,
-        now: Monotonic,
-    ) {
-        if read > SMALL_TRANSFER_LEGS.max(asked) {
-            let hidden = planned.max(read / READS_PER_LEG).saturating_sub(asked);
-            self.add_debt(token, owner, hidden * lanes, now);
-        }
-    }
-
-    /// Whether a planned draw with so many legs may be noted by so many groups. If so, it is charged.
-    pub fn takes_notes(
-        &mut self,
-        token: TokenTag,
-        owner: WalletId,
-        [legs, groups]: [usize; 2],
+        Work { asked, read, planned, notes }: Work,
         lanes: usize,
         now: Monotonic,
     ) -> bool {
-        if groups > NOTES_PER_LEG {
+        let unshown = planned.max(read / READS_PER_LEG).saturating_sub(asked);
+        let legs = (unshown + planned * notes / NOTES_PER_LEG).saturating_sub(ALLOWANCE);
+        if legs > 0 {
             if self.is_spent(token, owner, now) {
                 return false;
             }
-            self.add_debt(
-                token,
-                owner,
-                legs * (groups - NOTES_PER_LEG) / NOTES_PER_LEG * lanes,
-                now,
-            );
+            self.add_debt(token, owner, legs * lanes, now);
         }
         true
     }
@@ -132,8 +130,7 @@ impl WideDraws {
         let cost = time_for(legs);
         self.paid_until = self.paid_until.max(now) + cost;
         while self.debts.pop_front_if(|it| it.paid_at <= now).is_some() {}
-        let debt = Debt { token, owner, cost, paid_at: self.paid_until };
-        self.debts.extend((legs > 0).then_some(debt));
+        self.debts.push_back(Debt { token, owner, cost, paid_at: self.paid_until });
     }
 }
 
@@ -152,10 +149,19 @@ impl Turn {
         if !self.wide_lookups.admits(token, identity, [0, legs], self.now) {
             return Answer::Invalid(Invalid::OverLimit);
         }
-        let lanes = self.config.topology.nodes[usize::from(self.config.me.node)].lanes.into();
-        self.wide_lookups.charge(token, identity.owner, [0, legs, legs], lanes, self.now);
+        let lanes: usize =
+            self.config.topology.nodes[usize::from(self.config.me.node)].lanes.into();
+        if legs > SMALL_TRANSFER_LEGS {
+            self.wide_lookups.add_debt(token, identity.owner, legs * lanes, self.now);
+        }
         answer
     }
+}
+
+/// One without legs, of a hold with so many, which so many groups note.
+#[cfg(test)]
+fn capture_of([legs, notes]: [usize; 2]) -> Work {
+    Work { asked: 0, read: legs, planned: legs, notes }
 }
 
 /// Whether a capture of another owner's hold, by this token, is let in after each millisecond of a flood of the
@@ -167,7 +173,7 @@ fn is_let_in_beside_a_flood(token: TokenTag, tokens: TokenTag, owners: WalletId)
     (0..2_000).map(|it| Monotonic::ZERO + Span::from_millis(it)).all(|now| {
         for (token, owner) in (1..=tokens).cycle().zip((1..=owners).cycle()).take(100) {
             if draws.admits(token, Identity { owner, id: 1 }, [0, 1_000], now) {
-                draws.charge(token, owner, [0, 1_000, 1_000], 1, now);
+                assert!(draws.takes(token, owner, capture_of([1_000, 0]), 1, now));
             }
         }
         assert!(draws.paid_until - now < most, "the flood is not limited");
@@ -182,12 +188,13 @@ fn a_flood_of_wide_captures_on_a_few_owners_holds_leaves_room_for_another_owners
 
 #[test]
 fn wide_draws_are_limited_by_the_groups_that_note_them() {
-    let in_a_second = |size| {
+    let in_a_second = |size @ [legs, _]: [usize; 2]| {
         let (mut draws, at) = (WideDraws::default(), |it| Monotonic::ZERO + Span::from_millis(it));
-        (0..1_000).filter(|&it| draws.takes_notes(1, 1, size, 1, at(it))).count()
+        let refund = Work { asked: legs, ..capture_of(size) };
+        (0..1_000).filter(|&it| draws.takes(1, 1, refund, 1, at(it))).count()
     };
     let sizes = [[16, 16], [1_000, 16], [64, 64], [1_000, 116], [1_000, 1_000]];
-    assert_eq!(sizes.map(in_a_second), [1_000, 1_000, 736, 23, 3]);
+    assert_eq!(sizes.map(in_a_second), [1_000, 143, 579, 20, 3]);
 }
 
 #[test]
@@ -195,15 +202,15 @@ fn a_flood_of_wide_captures_on_many_owners_holds_leaves_room_for_another_tokens(
     assert!([1, 3, 100].into_iter().all(|tokens| is_let_in_beside_a_flood(101, tokens, 100)));
 }
 
-/// They have several times the legs that the limit lets in at once.
 #[test]
-#[should_panic(expected = "the whole batch is let in")]
-fn known_bug_a_batch_of_narrow_captures_counts_against_no_limit() {
-    let (mut draws, now, legs) = (WideDraws::default(), Monotonic::ZERO, SMALL_TRANSFER_LEGS);
-    let is_all_let_in = (0..12_288).all(|id| {
-        let is_admitted = draws.admits(1, Identity { owner: 1, id }, [0, legs], now);
-        draws.charge(1, 1, [0, legs, legs], 1, now);
-        is_admitted && draws.takes_notes(1, 1, [legs, NOTES_PER_LEG], 1, now)
-    });
-    assert!(!is_all_let_in, "the whole batch is let in");
+fn a_batch_of_narrow_captures_is_limited_by_what_it_takes_beyond_card_captures() {
+    let let_in = |size| {
+        let (mut draws, now) = (WideDraws::default(), Monotonic::ZERO);
+        let count = (0..12_288).filter(|_| draws.takes(1, 1, capture_of(size), 1, now)).count();
+        assert!(draws.takes(1, 1, capture_of([4, 3]), 1, now), "a card capture is refused");
+        assert!(draws.takes(2, 2, capture_of(size), 1, now), "another token is refused");
+        count
+    };
+    let sizes = [[2, 0], [8, 7], [12, 0], [16, 15], [64, 0], [SMALL_TRANSFER_LEGS, NOTES_PER_LEG]];
+    assert_eq!(sizes.map(let_in), [12_288, 12_288, 12_288, 863, 316, 142]);
 }

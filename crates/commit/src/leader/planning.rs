@@ -17,6 +17,7 @@ use meridian_model::{
 };
 use meridian_money::{Original, Planned};
 use meridian_protocol::ports::Book;
+use meridian_protocol::wide_draws::Work;
 use meridian_protocol::wire::{
     Answer, AttemptId, LedgerMessage, PlanAnswer, PlanRequest, Prepare, TokenTag,
 };
@@ -209,12 +210,14 @@ impl<B: Book> Leader<'_, B> {
         }
         let found = found.map(|it| self.with_reserved(it)).transpose()?;
         let planned = plan(found.as_ref());
-        let legs = planned.as_ref().map_or(0, |it| it.transfer.legs.len());
         let draw = planned.as_ref().ok().filter(|it| it.decline.is_none());
-        let noting = draw.map_or(0, |it| self.groups_that_note(&it.transfer));
-        let wide_draws = &mut self.lane.turn.wide_draws;
-        let is_within = wide_draws.takes_notes(token, original.owner, [legs, noting], lanes, now);
-        wide_draws.charge(token, original.owner, [asked, read, legs], lanes, now);
+        let work = Work {
+            asked,
+            read,
+            planned: planned.as_ref().map_or(0, |it| it.transfer.legs.len()),
+            notes: draw.map_or(0, |it| self.groups_that_note(&it.transfer)),
+        };
+        let is_within = self.lane.turn.wide_draws.takes(token, original.owner, work, lanes, now);
         if is_within { planned } else { Err(over_limit) }
     }
 

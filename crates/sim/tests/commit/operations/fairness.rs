@@ -79,6 +79,29 @@ fn captures_and_voids_count_against_the_limit_by_the_legs_of_their_holds() {
 }
 
 #[test]
+fn a_batch_of_captures_is_refused_only_if_its_holds_are_wider_than_a_card_payment() {
+    for (payees, is_any_refused) in [(7, false), (63, true)] {
+        let mut bank = Bank::open();
+        let (shop, sharding) = (bank.euros[0], bank.world.topology().sharding);
+        let in_group = |group| (1_000..).filter(move |&it| sharding.group_of(it) == group);
+        let (payer, wallets) = (in_group(1).next().unwrap(), in_group(2).take(payees - 1));
+        let credits = Vec::from_iter(wallets.clone().chain([shop]).map(|it| (it, 1)));
+        let changes = [&credits[..], &[(payer, -(payees as i64))]].concat();
+        let terms = Terms { currency: EUR, opening_balance: 1 << 20, overdraft_limit: 0 };
+        bank.ask(Request::Open { terms, wallets: vec![payer] });
+        bank.ask(Request::Open { terms, wallets: wallets.collect() });
+        let holds = [(); 600].map(|()| bank.confirms(hold(&changes, ms(600_000))).identity);
+        let draws = holds.map(|hold| bank.send(capture(hold, &[], false)));
+        bank.wait(ms(500));
+        let over = Reply::Failed(Refusal::OverLimit(Limit::WideTransfers).into());
+        let is_refused = |&it: &usize| bank.world.calls()[it].reply() == Some(&over);
+        assert_eq!(draws.iter().any(is_refused), is_any_refused);
+        draws.into_iter().for_each(|call| assert_eq!(bank.outcome(call).reason, None));
+        bank.end();
+    }
+}
+
+#[test]
 fn lookups_count_against_a_limit_by_the_legs_that_they_find() {
     let mut bank = Bank::open();
     let ([shop, payer, _], sharding) = (bank.euros, bank.world.topology().sharding);
