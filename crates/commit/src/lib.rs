@@ -4,6 +4,7 @@
 pub mod leader;
 pub mod ledger;
 mod money;
+mod parity;
 
 use meridian_links::Peers;
 use meridian_model::GroupId;

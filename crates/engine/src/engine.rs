@@ -76,6 +76,16 @@ impl<D: Disk> Engine<D> {
         self.lane.turn.removed.push(safeguard);
     }
 
+    /// None unless it leads the group, and has such a transfer under way.
+    #[cfg(feature = "sabotage")]
+    pub fn flip_bit(
+        &mut self,
+        group: meridian_model::GroupId,
+        what: crate::UnderWay,
+    ) -> Option<()> {
+        self.groups.get_mut(group)?.flip_bit(what)
+    }
+
     #[cfg(feature = "sabotage")]
     pub fn replicas(&self) -> impl Iterator<Item = crate::probe::ReplicaView<'_>> {
         self.groups.iter().map(|group| crate::probe::ReplicaView::of(&group.replica))

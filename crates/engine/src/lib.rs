@@ -31,6 +31,8 @@ mod paging;
 pub mod probe;
 mod restore;
 
+#[cfg(feature = "sabotage")]
+pub use meridian_commit::leader::UnderWay;
 pub use meridian_links::relay;
 pub use meridian_protocol::batching::Period;
 pub use meridian_protocol::ports::{self, *};

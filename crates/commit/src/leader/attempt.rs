@@ -15,8 +15,8 @@ use super::escrow::Place;
 use super::outbox::Outbox;
 use super::packed::Subject;
 use super::pending::{FundsCheck, PendingTransfer, TransferView};
-use crate::Context;
 use crate::ledger::{Posting, PrepareNumber, Ring};
+use crate::{Context, parity};
 
 /// Sorted by group.
 pub type Participants = SmallVec<[Participant; 2]>;
@@ -27,7 +27,9 @@ pub struct Attempt {
     pub place: Place,
     /// Our own Prepare's stamp, and the highest so far.
     pub stamp: Timestamp,
-    pub timestamp: Timestamp,
+    timestamp: Timestamp,
+    /// Of that and of `prepare`.
+    parity: u8,
     pub opened_at: Monotonic,
     pub inherited: bool,
     /// Whether its Begin is committed.
@@ -196,6 +198,7 @@ impl Attempt {
             place: Place::default(),
             stamp,
             timestamp: stamp,
+            parity: parity::of_words([prepare, stamp.as_nanos() as u64]),
             opened_at: now,
             inherited: false,
             begun: false,
@@ -209,6 +212,30 @@ impl Attempt {
             participants,
             ending: None,
         }
+    }
+
+    #[inline(always)]
+    pub fn timestamp(&self) -> Timestamp {
+        self.timestamp
+    }
+
+    #[inline(always)]
+    pub fn raise_timestamp(&mut self, to: Timestamp) {
+        let raised = self.timestamp.max(to);
+        self.parity ^= parity::of_words([(self.timestamp.as_nanos() ^ raised.as_nanos()) as u64]);
+        self.timestamp = raised;
+    }
+
+    /// For one that [has all its votes](Self::has_all_votes), which its participants say a second time.
+    #[inline(always)]
+    pub fn is_intact(&self) -> bool {
+        self.parity == parity::of_words([self.prepare, self.timestamp.as_nanos() as u64])
+            && self.participants.iter().all(|it| it.prepared)
+    }
+
+    #[cfg(feature = "sabotage")]
+    pub fn flip_bit(&mut self) {
+        self.timestamp = Timestamp::from_nanos(self.timestamp.as_nanos() ^ 1 << 10);
     }
 
     #[inline]

@@ -29,7 +29,7 @@ use super::packed::Subject;
 use super::pending::{FundsCheck, PendingTransfer, ToKey, TransferView};
 use super::{Leader, Leadership, RareAfterCommit};
 use crate::Context;
-use crate::ledger::{BodyPosition, DependencyState, PrepareNumber, Record};
+use crate::ledger::{BodyPosition, DependencyState, PrepareNumber, Prepared, Record};
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn next_serial(&mut self) -> Serial {
@@ -144,10 +144,19 @@ impl<B: Book> Leader<'_, B> {
         let Some(attempt) = self.leadership.attempts.get_mut(serial) else { return };
         match self.ledger.state.rides.dependency_state(attempt.prepare) {
             DependencyState::Covered(earliest) if attempt.has_all_votes() => {
-                attempt.timestamp = attempt.timestamp.max(earliest);
+                attempt.raise_timestamp(earliest);
+                let prepared = self.ledger.state.prepared.get(attempt.prepare);
+                if !self
+                    .ledger
+                    .passes_parity(attempt.is_intact() && prepared.is_some_and(Prepared::is_intact))
+                {
+                    return;
+                }
                 // Only an operation can be too late.
                 let Subject::Unpacked(key) = attempt.subject else { return self.commit(serial) };
-                match self.leadership.transfers[key].transfer.outcome_at(attempt.timestamp) {
+                let underway = &self.leadership.transfers[key];
+                match underway.transfer.outcome_at(attempt.timestamp()) {
+                    _ if !self.ledger.passes_parity(underway.is_intact()) => {}
                     Outcome { verdict: Verdict::Confirmed, .. } => self.commit(serial),
                     too_late => self.abort(serial, Ending::Declined(too_late)),
                 }
@@ -195,7 +204,10 @@ impl<B: Book> Leader<'_, B> {
                 attempt.depth = attempt.depth.max(depth);
                 underway.since = underway.since.min(since);
             }
-            if attempt.is_careful && attempt.payers_missing == 0 {
+            if attempt.is_careful
+                && attempt.payers_missing == 0
+                && self.ledger.passes_parity(underway.is_intact())
+            {
                 let (id, view) = (self.ledger.own(serial), underway.view());
                 attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, &view, id);
             }
@@ -213,7 +225,7 @@ impl<B: Book> Leader<'_, B> {
                 let voter = &mut attempt.participants[at];
                 (voter.prepared, voter.position) = (true, position);
                 attempt.votes_missing -= 1;
-                attempt.timestamp = attempt.timestamp.max(stamp);
+                attempt.raise_timestamp(stamp);
                 if attempt.has_all_votes() {
                     self.conclude(serial);
                 }
@@ -262,7 +274,7 @@ impl<B: Book> Leader<'_, B> {
 
     fn commit(&mut self, serial: Serial) {
         let attempt = self.leadership.attempts.get(serial).expect("it has just committed");
-        let Attempt { prepare, timestamp, subject, place, .. } = *attempt;
+        let (&Attempt { prepare, subject, place, .. }, timestamp) = (attempt, attempt.timestamp());
         self.lane.turn.counters.inherited_commits += u64::from(attempt.inherited);
         for &Participant { group, position, .. } in &attempt.participants {
             if let Some(leader) = self.lane.route_for_result(group) {
@@ -290,6 +302,9 @@ impl<B: Book> Leader<'_, B> {
         let key = self.unpack(serial);
         let attempt = self.leadership.attempts.get_mut(serial).expect("it is open");
         let underway = &self.leadership.transfers[key];
+        if !self.ledger.passes_parity(underway.is_intact()) {
+            return;
+        }
         // A verdict is as of the request's stamp, and one clock does not vouch for that.
         let ending = match ending {
             Ending::Declined(_) | Ending::Invalid(_) if underway.second_clock.is_some() => {
@@ -432,6 +447,9 @@ impl<B: Book> Leader<'_, B> {
         let (key, id) = (self.unpack(serial), self.ledger.own(serial));
         let Leadership { attempts, transfers, prepares, term, .. } = &mut *self.leadership;
         let (attempt, underway) = (attempts.get_mut(serial).expect("it is open"), &transfers[key]);
+        if !self.ledger.passes_parity(underway.is_intact()) || self.ledger.flaw().is_some() {
+            return;
+        }
         if attempt.inherited {
             attempt.send_fence(&mut self.lane, &underway.transfer, id, *term, participant);
         } else {

@@ -10,6 +10,8 @@ mod agreement;
 mod attempt;
 mod coordinator;
 mod escrow;
+#[cfg(feature = "sabotage")]
+mod flips;
 mod front_rounds;
 mod full_wallets;
 mod hashing;
@@ -57,6 +59,8 @@ use attempt::{Attempts, Prepares};
 use escrow::{
     Age, ClaimRequest, Claimant, Escrow, EscrowVerdict, Horizon, Place, RetryAges, Waiter,
 };
+#[cfg(feature = "sabotage")]
+pub use flips::UnderWay;
 use legs::LookupError;
 pub use listing::LISTING_PER_TICK;
 use listing::Listings;
@@ -382,6 +386,7 @@ impl<B: Book> Leader<'_, B> {
     fn inherit(&mut self) {
         self.begin_repairs();
         self.log_any_loss();
+        self.ledger.check_open_prepares();
         let open: Vec<_> = self.ledger.state.prepared.iter().map(|(number, _)| number).collect();
         for prepare in open {
             let Prepared { attempt, stamp, ref body, committed, .. } =
@@ -558,10 +563,17 @@ impl<B: Book> Leader<'_, B> {
         if std::mem::take(&mut self.leadership.reads_dirty) {
             self.retry_reads();
         }
+        self.note_flips_in_escrow();
         self.answer_confirmed();
         self.send_batches();
         self.leadership.attempts.tidy();
         self.leadership.remote_attempts.tidy();
+    }
+
+    /// Before anything that was ruled is told or proposed.
+    #[inline(always)]
+    fn note_flips_in_escrow(&mut self) {
+        self.ledger.passes_parity(!self.leadership.escrow.has_met_flip.get());
     }
 
     /// Commits go first, since a Prepare may spend what they pay.
@@ -648,6 +660,7 @@ impl<B: Book> Leader<'_, B> {
     /// Ends the tenure, and tells everyone who waits on it to look for the next. Returns its last
     /// records, which cut the lease back so that a chosen successor need not wait it out.
     pub fn resign(mut self, handover_target: Option<NodeId>) -> Draft {
+        self.note_flips_in_escrow();
         self.send_batches();
         self.leadership.log(&Record::CutLease { end: self.leadership.floor });
         let mut fronts: Vec<Endpoint> = self.leadership.reads.fronts().collect();
@@ -704,6 +717,7 @@ impl<B: Book> Leader<'_, B> {
     /// For a caller that knows the kind of answer, which then needs no dispatch and no copy.
     #[inline(always)]
     fn answer_inline(&mut self, caller: Caller, after: Timestamp, answer: Answer) {
+        self.note_flips_in_escrow();
         if self.ledger.flaw().is_some() {
             return self.tell_not_leading(caller.front, None);
         }

@@ -49,11 +49,16 @@ impl<B: Book> Leader<'_, B> {
             Subject::Packed(packed) => packed,
             Subject::Unpacked(key) => return key,
         };
+        let mut is_intact = true;
         let read = |body: &Body| (body.transfer(), body.postings());
         let (transfer, postings) = match self.ledger.state.prepared.get(attempt.prepare) {
-            Some(prepared) => read(&prepared.body),
+            Some(prepared) => {
+                is_intact = prepared.is_intact();
+                read(&prepared.body)
+            }
             None => read(&self.leadership.batch.body(body)),
         };
+        self.ledger.passes_parity(is_intact);
         let currency = Some(self.ledger.book.account(postings[0].slot).terms.currency);
         let key = transfer.identity.to_key(&self.leadership.transfers);
         let mut underway = PendingTransfer::new(key, Some(caller), stamp, transfer, postings);

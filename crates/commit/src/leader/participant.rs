@@ -261,8 +261,9 @@ impl<B: Book> Leader<'_, B> {
                 self.lane.turn.counters.legs_parked += 1;
                 self.park(claim_request, Waiter::RemoteAttempt(attempt));
                 let postings = postings.iter().copied().collect();
-                let parked =
-                    Box::new(ParkedPrepare { head: *head, row: prepare.clone(), postings });
+                let (head, row) = (*head, prepare.clone());
+                let mut parked = Box::new(ParkedPrepare { head, row, postings, parity: 0 });
+                parked.parity = parked.parity();
                 self.leadership
                     .remote_attempts
                     .unprepared
@@ -293,6 +294,7 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn retry_remote(&mut self, attempt: AttemptId) {
         if let Some(Unprepared::Parked(_, parked)) =
             self.leadership.remote_attempts.unprepared.get(&attempt)
+            && self.ledger.passes_parity(parked.parity == parked.parity())
             && let postings = parked.postings.clone()
             && self.rule_remote(attempt, claim_request(&parked.row, &postings))
                 != EscrowVerdict::Wait
@@ -455,6 +457,9 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn resolve(&mut self, prepare: PrepareNumber, committed: Option<Timestamp>) {
+        if !self.ledger.is_prepare_intact(prepare) {
+            return;
+        }
         let remote = self.leadership.remote_attempts.at(prepare);
         let awaits_credits =
             || self.ledger.state.rides.dependency_state(prepare) == DependencyState::Waiting;

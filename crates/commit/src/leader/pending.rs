@@ -16,6 +16,7 @@ use meridian_time::{Span, Timestamp};
 use super::escrow::{Age, ClaimRequest};
 use super::hashing::IdentityHash;
 use crate::ledger::{Posting, Record};
+use crate::parity;
 
 /// A rider can lose even if it is the oldest, so after this many losses it waits for sure money.
 pub const RIDING_LOSSES_MAX: u8 = 2;
@@ -103,6 +104,8 @@ pub struct PendingTransfer {
     pub joiners: Vec<(Caller, Timestamp, Transfer)>,
     /// How many of those, from the first, were here before it was looked at.
     pub early_joiners: usize,
+    /// Of the transfer and its postings, which never change.
+    parity: u8,
 }
 
 impl PendingTransfer {
@@ -122,6 +125,7 @@ impl PendingTransfer {
             are_wallets_checked: postings.len() == transfer.legs.len(),
             losses: 0,
             may_defer_decline: true,
+            parity: parity::of_value(&transfer) ^ parity::of_postings(&postings),
             transfer,
             hash: key.hash,
             forbidden: None,
@@ -131,6 +135,10 @@ impl PendingTransfer {
             joiners: vec![],
             early_joiners: 0,
         }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.parity == parity::of_value(&self.transfer) ^ parity::of_postings(&self.postings)
     }
 
     #[inline]

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use super::escrow::Place;
 use super::tables::shrink_after_burst;
 use crate::ledger::{Posting, PrepareNumber, Ring};
+use crate::parity;
 
 /// One whose Prepare has been proposed.
 #[repr(align(64))]
@@ -51,6 +52,16 @@ pub struct ParkedPrepare {
     pub head: PrepareHead,
     pub row: Prepare,
     pub postings: Few<Posting>,
+    pub parity: u8,
+}
+
+impl ParkedPrepare {
+    /// Of all that its record in the log will have.
+    pub fn parity(&self) -> u8 {
+        let Self { head, row, postings, .. } = self;
+        let named = (head.attempt(row), head.watermark, row.identity, row.stamp, &row.plan);
+        parity::of_value(&named) ^ parity::of_postings(postings)
+    }
 }
 
 pub struct RemoteAttempts {

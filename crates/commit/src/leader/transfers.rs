@@ -278,7 +278,7 @@ impl<B: Book> Leader<'_, B> {
         let identity = underway.transfer.identity;
         let stamp = self.leadership.stamp_above_floor(underway.stamp);
         // Thousands that were parked can have their turn at once.
-        if self.has_too_much_unfinished(1) {
+        if !self.ledger.passes_parity(underway.is_intact()) || self.has_too_much_unfinished(1) {
             return self.reply(underway, stamp, Answer::Again);
         }
         if let Some(unplanned) = underway.unplanned {

@@ -11,6 +11,8 @@ use meridian_model::{Action, DrawNote, Few, GroupPlan, Identity, Plan, Transfer}
 use meridian_money::ActionKind;
 use meridian_protocol::ports::{Book, Slot};
 
+use crate::parity;
+
 /// With this a Prepare takes two cache lines. It is enough for a payment with a fee.
 const SHORT_BYTES: usize = 38;
 const INTACT: &str = "a body that passed its checksum unpacks";
@@ -55,6 +57,8 @@ pub struct Body {
     /// How many bytes the log has for the fields above.
     head_bytes: u8,
     tail: Tail,
+    /// Its [`Prepared`](super::Prepared) keeps its own parity here, since it has no other byte to spare.
+    pub(super) parity: u8,
 }
 
 /// The rest, as the log has it.
@@ -120,7 +124,7 @@ impl Default for Body {
     fn default() -> Self {
         let (identity, tail) =
             (Identity { owner: 0, id: 0 }, Tail::Short { length: 0, bytes: [0; SHORT_BYTES] });
-        Self { identity, postings: 0, slot: 0, change: 0, head_bytes: 0, tail }
+        Self { identity, postings: 0, slot: 0, change: 0, head_bytes: 0, tail, parity: 0 }
     }
 }
 
@@ -170,6 +174,24 @@ impl Body {
             Tail::Short { length, bytes } => (bytes, usize::from(*length)),
             Tail::Long(bytes) => (bytes, bytes.len()),
         }
+    }
+
+    /// Of all its fields, the parity too.
+    #[inline(always)]
+    pub(super) fn parity(&self) -> u8 {
+        let Self { identity: Identity { owner, id }, postings, slot, change, .. } = *self;
+        let words =
+            [owner, id as u64, (id >> 64) as u64, postings.into(), slot.into(), change as u64];
+        let tail = match &self.tail {
+            Tail::Short { length, bytes } => length ^ parity::of_bytes(bytes),
+            Tail::Long(bytes) => parity::of_bytes(bytes),
+        };
+        parity::of_words(words) ^ self.head_bytes ^ tail ^ self.parity
+    }
+
+    #[cfg(feature = "sabotage")]
+    pub fn flip_bit(&mut self) {
+        self.change ^= 32;
     }
 
     /// What it takes in the log.
@@ -315,5 +337,43 @@ fn a_body_packs_again_to_the_bytes_that_it_came_from() {
         let pairs = |all: &[Posting]| Vec::from_iter(all.iter().map(|it| (it.slot, it.change)));
         assert_eq!(pairs(&body.postings()), pairs(&postings[..count]));
         assert_eq!((body.bytes(), body.packed()), (packed.len(), packed));
+    }
+}
+
+#[test]
+fn any_flipped_bit_of_an_open_prepare_changes_its_parity() {
+    use meridian_protocol::wire::AttemptId;
+    use meridian_time::Timestamp;
+
+    use super::Prepared;
+    let faults: [fn(&mut Prepared, u32); 12] = [
+        |it, bit| it.attempt.owner ^= 1 << (bit % 32),
+        |it, bit| it.attempt.serial.term ^= 1 << bit,
+        |it, bit| it.attempt.serial.sequence ^= 1 << bit,
+        |it, bit| it.stamp = Timestamp::from_nanos(it.stamp.as_nanos() ^ 1 << bit),
+        |it, _| it.committed = Some(Timestamp::ZERO),
+        |it, bit| it.body.identity.owner ^= 1 << bit,
+        |it, bit| it.body.identity.id ^= 1 << (2 * bit),
+        |it, bit| it.body.postings ^= 1 << (bit % 16),
+        |it, bit| it.body.slot ^= 1 << (bit % 32),
+        |it, bit| it.body.change ^= 1 << bit,
+        |it, bit| it.body.head_bytes ^= 1 << (bit % 8),
+        |it, bit| match &mut it.body.tail {
+            Tail::Short { bytes, .. } => bytes[bit as usize % SHORT_BYTES] ^= 1 << (bit % 8),
+            Tail::Long(bytes) => bytes[bit as usize] ^= 1 << (bit % 8),
+        },
+    ];
+    for count in [2, 40] {
+        let mut packed = vec![];
+        pack(&mut packed, &vec![Posting::plain(3, -7); count], Identity { owner: 1, id: 9 });
+        for (fault, bit) in faults.iter().flat_map(|it| (0..64).map(move |bit| (it, bit))) {
+            let (body, stamp) = (Body::new(&packed).unwrap(), Timestamp::from_nanos(5));
+            let attempt = AttemptId { owner: 1, serial: Default::default() };
+            let mut prepared = Prepared { attempt, stamp, body, committed: None };
+            prepared.seal();
+            assert!(prepared.is_intact());
+            fault(&mut prepared, bit);
+            assert!(!prepared.is_intact(), "bit {bit}");
+        }
     }
 }

@@ -33,6 +33,7 @@ use meridian_protocol::ports::{Book, Breach, Decision, Serial};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
 
+use crate::parity;
 use agreement::Agreement;
 pub use agreement::AgreementRecord;
 pub use body::{Body, Posting};
@@ -56,6 +57,7 @@ pub(crate) use ring::Ring;
 
 const COMMITS_AT_ONCE: usize = 64;
 const MALFORMED: Flaw = "an entry of its log cannot be decoded";
+const FLIPPED: Flaw = "a bit has flipped in its memory";
 const NOT_OPEN: Flaw = "its log names a Prepare that is not open";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -69,6 +71,27 @@ pub struct Prepared {
 }
 
 const _: () = assert!(size_of::<Option<Prepared>>() == 128);
+
+impl Prepared {
+    #[inline(always)]
+    fn parity(&self) -> u8 {
+        let AttemptId { owner, serial: Serial { term, sequence } } = self.attempt;
+        let committed = self.committed.map_or(0, |it| it.as_nanos() as u64 ^ 1);
+        let words = [owner.into(), term, sequence, self.stamp.as_nanos() as u64, committed];
+        parity::of_words(words) ^ self.body.parity()
+    }
+
+    /// After each change.
+    #[inline(always)]
+    fn seal(&mut self) {
+        self.body.parity ^= self.parity();
+    }
+
+    #[inline(always)]
+    pub fn is_intact(&self) -> bool {
+        self.parity() == 0
+    }
+}
 
 /// All of the ledger that is not in the book. It is saved with each checkpoint.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -105,7 +128,8 @@ pub struct Ledger<B> {
 }
 
 impl<B: Book> Ledger<B> {
-    pub fn new(group: GroupId, sharding: Sharding, mut book: B, state: State) -> Self {
+    pub fn new(group: GroupId, sharding: Sharding, mut book: B, mut state: State) -> Self {
+        state.prepared.iter_mut().for_each(|(_, it)| it.seal());
         book.count_holds_apart(state.agreement.may_have_hold_below_zero(book.held_horizon()));
         let prepared_bytes = state.prepared.iter().map(|(_, it)| it.body.bytes()).sum();
         Self {
@@ -128,7 +152,7 @@ impl<B: Book> Ledger<B> {
     /// Once it has one, nothing more may be applied to the ledger, told from it or saved of it.
     #[inline]
     pub fn flaw(&self) -> Option<Flaw> {
-        self.flaw.or(self.book.has_met_flipped_bit().then_some("a bit has flipped in its memory"))
+        self.flaw.or(self.book.has_met_flipped_bit().then_some(FLIPPED))
     }
 
     /// Keeps the first flaw that is found.
@@ -137,6 +161,25 @@ impl<B: Book> Ledger<B> {
         if let Err(flaw) = check {
             self.flaw.get_or_insert(flaw);
         }
+    }
+
+    /// Takes note of a test of [parity](crate::parity), and returns its result.
+    #[inline(always)]
+    pub fn passes_parity(&mut self, is_intact: bool) -> bool {
+        self.note(require(is_intact, FLIPPED));
+        is_intact
+    }
+
+    /// The same for a Prepare, if it is open.
+    #[inline(always)]
+    pub fn is_prepare_intact(&mut self, number: PrepareNumber) -> bool {
+        self.passes_parity(self.state.prepared.get(number).is_none_or(Prepared::is_intact))
+    }
+
+    /// Before they are saved, which would give a flipped bit a good parity.
+    pub fn check_open_prepares(&mut self) {
+        let is_intact = self.state.prepared.iter().all(|(_, it)| it.is_intact());
+        self.passes_parity(is_intact);
     }
 
     /// Returns how many records the entry held. It may end half-way, with [`Ledger::flaw`].
@@ -207,8 +250,9 @@ impl<B: Book> Ledger<B> {
     fn apply_record(&mut self, record: Record) -> Result<(), Flaw> {
         match record {
             Record::Abort { prepare } => {
-                let &Prepared { attempt, committed, .. } =
+                let prepared @ &Prepared { attempt, committed, .. } =
                     self.state.prepared.get(prepare).ok_or(NOT_OPEN)?;
+                require(prepared.is_intact(), FLIPPED)?;
                 require(committed.is_none(), "an attempt is both committed and aborted")?;
                 // A write-off may make its owner ask again. Our vote would then commit it there alone.
                 if attempt.owner != self.group {
@@ -273,7 +317,9 @@ impl<B: Book> Ledger<B> {
     ) -> Result<Timestamp, Flaw> {
         require(stamp > self.state.closed, "its log stamps a Prepare in the closed past")?;
         let prepared = Prepared { attempt, stamp, body: Body::default(), committed: None };
-        self.state.prepared.push(prepared).body.fill(bytes, length).ok_or(MALFORMED)?;
+        let prepared = self.state.prepared.push(prepared);
+        prepared.body.fill(bytes, length).ok_or(MALFORMED)?;
+        prepared.seal();
         self.prepared_bytes += length;
         Ok(stamp)
     }

@@ -11,7 +11,7 @@ use meridian_time::Timestamp;
 use super::agreement::Summing;
 use super::checks::{self, Legs, require};
 use super::repairs::old_draws;
-use super::{Digests, Flaw, Ledger, NOT_OPEN, Posting, PrepareNumber, digest};
+use super::{Digests, FLIPPED, Flaw, Ledger, NOT_OPEN, Posting, PrepareNumber, digest};
 
 /// What a commit at `position` adds to this book's tallies. `content` is its packed transfer, or what a
 /// participant has of it. Nothing else matters, so a book can be rebuilt from decisions in any order.
@@ -116,7 +116,11 @@ impl<B: Book> Ledger<B> {
         let &mut Self { group, sharding, ref mut book, ref mut state, .. } = self;
         let (prepared, digests) =
             (state.prepared.get_mut(number).ok_or(NOT_OPEN)?, &mut state.digests);
+        require(prepared.is_intact(), FLIPPED)?;
         let earlier = prepared.committed.replace(timestamp);
+        if !IS_LOGGED {
+            prepared.seal();
+        }
         require(earlier.is_none_or(|it| it == timestamp), "an attempt commits at two timestamps")?;
         require(timestamp >= prepared.stamp, "an attempt commits below its Prepare")?;
         let (attempt, body, identity) =

@@ -63,6 +63,11 @@ impl<D: Disk> Groups<D> {
 }
 
 impl<B: Book> Group<B> {
+    #[cfg(feature = "sabotage")]
+    pub fn flip_bit(&mut self, what: crate::UnderWay) -> Option<()> {
+        self.leadership.as_mut()?.flip_bit(&mut self.ledger, what)
+    }
+
     pub(super) fn report_breach(&mut self, lane: &mut Lane) {
         let has_breach = self.ledger.state.breach.is_some();
         if !std::mem::replace(&mut self.has_reported_breach, has_breach) && has_breach {

@@ -122,6 +122,7 @@ impl<B: Book> Group<B> {
     }
 
     pub fn checkpoint(&mut self, now: Monotonic) {
+        self.ledger.check_open_prepares();
         if self.ledger.flaw().is_some() {
             return;
         }

@@ -1,7 +1,12 @@
 //! Values in memory that show a flipped bit as they are used.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
+use meridian_model::Identity;
+use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
 
 use super::Slot;
@@ -71,6 +76,81 @@ impl<T: Parity, const WORDS: usize> CheckedMap<T, WORDS> {
 
     pub fn iter(&self) -> impl Iterator<Item = (Slot, T)> {
         self.values.iter().map(|(&slot, it)| (slot, it.get().0))
+    }
+}
+
+/// Wrapping sums under ordered keys. One that comes to zero is dropped.
+pub(super) struct CheckedSums<K> {
+    /// Each sum, and its XOR with its key.
+    sums: BTreeMap<K, [i64; 2]>,
+    pub has_met_flip: Cell<bool>,
+}
+
+impl<K> Default for CheckedSums<K> {
+    fn default() -> Self {
+        Self { sums: BTreeMap::new(), has_met_flip: Cell::new(false) }
+    }
+}
+
+impl<K: Parity + Ord> CheckedSums<K> {
+    pub fn len(&self) -> usize {
+        self.sums.len()
+    }
+
+    fn tested(&self, (&key, &[sum, parity]): (&K, &[i64; 2])) -> (K, i64) {
+        if key.parity() ^ sum != parity {
+            self.has_met_flip.set(true);
+        }
+        (key, sum)
+    }
+
+    /// Returns the new sum.
+    pub fn add(&mut self, key: K, amount: i64) -> i64 {
+        match self.sums.entry(key) {
+            Entry::Vacant(_) if amount == 0 => 0,
+            Entry::Vacant(entry) => entry.insert([amount, key.parity() ^ amount])[0],
+            Entry::Occupied(mut entry) => {
+                let [before, parity] = *entry.get();
+                *self.has_met_flip.get_mut() |= key.parity() ^ before != parity;
+                let sum = before.wrapping_add(amount);
+                match sum {
+                    0 => entry.remove(),
+                    _ => entry.insert([sum, key.parity() ^ sum]),
+                };
+                sum
+            }
+        }
+    }
+
+    /// From this key on. It also tests the row before, since a search that a wrong key misleads ends beside it.
+    pub fn from(&self, first: K) -> impl Iterator<Item = (K, i64)> {
+        _ = self.sums.range(..first).next_back().map(|it| self.tested(it));
+        self.sums.range((Included(first), Unbounded)).map(|it| self.tested(it))
+    }
+
+    pub fn after(&self, key: Option<K>) -> impl Iterator<Item = (K, i64)> {
+        self.sums.range((key.map_or(Unbounded, Excluded), Unbounded)).map(|it| self.tested(it))
+    }
+
+    /// As if a bit had flipped in the row.
+    #[cfg(test)]
+    pub fn spoil(&mut self, key: K, change: impl Fn(&mut K, &mut i64)) {
+        let (mut key, mut row) = self.sums.remove_entry(&key).unwrap();
+        change(&mut key, &mut row[0]);
+        self.sums.insert(key, row);
+    }
+}
+
+impl Parity for (Slot, Timestamp) {
+    fn parity(self) -> i64 {
+        i64::from(self.0) ^ self.1.as_nanos()
+    }
+}
+
+impl Parity for (Slot, Timestamp, Identity) {
+    fn parity(self) -> i64 {
+        let Identity { owner, id } = self.2;
+        (self.0, self.1).parity() ^ (owner ^ id as u64 ^ (id >> 64) as u64) as i64
     }
 }
 

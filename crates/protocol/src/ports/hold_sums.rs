@@ -1,13 +1,12 @@
 //! What each open hold reserves, for a book that may have a hold below zero. Release 0.3.0 could release
 //! more than was reserved, and a sum by expiry hides that behind any other hold with the same expiry.
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use meridian_model::Identity;
 use meridian_time::Timestamp;
 
+use super::checked::CheckedSums;
 use super::{Slot, Tally, TallyKey};
 
 /// So many holds are looked over for each one that is placed, and dropped if they have expired.
@@ -17,9 +16,9 @@ type Key = (Slot, Timestamp, Identity);
 
 #[derive(Default)]
 pub struct HoldSums {
-    sums: BTreeMap<Key, i64>,
+    sums: CheckedSums<Key>,
     /// By wallet and expiry, the sum of those that are below zero.
-    below_zero: BTreeMap<(Slot, Timestamp), i64>,
+    below_zero: CheckedSums<(Slot, Timestamp)>,
     swept: Option<Key>,
 }
 
@@ -34,19 +33,19 @@ impl HoldSums {
     }
 
     fn change(&mut self, key @ (slot, expiry, _): Key, amount: i64) {
-        let before = self.sums.remove(&key).unwrap_or(0);
-        let after = before.wrapping_add(amount);
-        self.sums.extend((after != 0).then_some((key, after)));
+        let after = self.sums.add(key, amount);
+        let before = after.wrapping_sub(amount);
         if before < 0 || after < 0 {
-            let below = self.below_zero.remove(&(slot, expiry)).unwrap_or(0);
-            let below = below.wrapping_sub(before.min(0)).wrapping_add(after.min(0));
-            self.below_zero.extend((below != 0).then_some(((slot, expiry), below)));
+            self.below_zero.add((slot, expiry), after.min(0).wrapping_sub(before.min(0)));
         }
     }
 
+    pub(super) fn has_met_flip(&self) -> bool {
+        self.sums.has_met_flip.get() || self.below_zero.has_met_flip.get()
+    }
+
     pub(super) fn sweep(&mut self, horizon: Timestamp) {
-        let next = self.sums.range((self.swept.map_or(Unbounded, Excluded), Unbounded));
-        let next = Vec::from_iter(next.take(SWEPT_PER_HOLD).map(|(&key, &sum)| (key, sum)));
+        let next = Vec::from_iter(self.sums.after(self.swept).take(SWEPT_PER_HOLD));
         self.swept = next.get(SWEPT_PER_HOLD - 1).map(|it| it.0);
         for (key, sum) in next.into_iter().filter(|it| it.0.1 < horizon) {
             self.change(key, sum.wrapping_neg());
@@ -59,7 +58,7 @@ impl HoldSums {
         slots: Range<Slot>,
         from: Timestamp,
     ) -> impl Iterator<Item = ((Slot, Timestamp), i64)> {
-        let found = self.below_zero.range((slots.start, from)..).map(|(&key, &sum)| (key, sum));
+        let found = self.below_zero.from((slots.start, from));
         found.take_while(move |it| it.0.0 < slots.end).filter(move |it| it.0.1 >= from)
     }
 }
@@ -76,5 +75,5 @@ fn a_hold_below_zero_shows_beside_others_with_its_expiry_until_it_is_swept() {
         assert_eq!(Vec::from_iter(sums.below_zero(1..2, at(5))), left);
         assert_eq!(sums.below_zero(0..1, at(0)).chain(sums.below_zero(0..2, at(6))).count(), 0);
     }
-    assert!(sums.sums.is_empty());
+    assert_eq!(sums.sums.len(), 0);
 }

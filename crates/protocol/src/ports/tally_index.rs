@@ -2,14 +2,12 @@
 //! each wallet, and the terms that have changed. Wallets that have neither take no room.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use meridian_model::{Amendment, WalletState, WalletStatus, scatter};
 use meridian_time::{Span, Timestamp};
 
-use super::checked::{CheckedMap, Parity};
+use super::checked::{CheckedMap, CheckedSums, Parity};
 use super::{Account, HoldSums, Slot, Tally, TallyKey, tally_digest};
 
 /// So many reservations are looked over for each one that is added, and dropped if they have expired.
@@ -91,7 +89,7 @@ impl Parity for Amendments {
 #[derive(Default)]
 struct Part {
     /// By wallet and expiry.
-    reserved: BTreeMap<(Slot, Timestamp), i64>,
+    reserved: CheckedSums<(Slot, Timestamp)>,
     /// For each wallet in `reserved`. A question outside the span moves it, at the cost of what expires in between.
     held: CheckedMap<Held, { PART_WALLETS / 64 }>,
     amended: CheckedMap<Amendments, { PART_WALLETS / 64 }>,
@@ -173,6 +171,7 @@ impl TallyIndex {
         if !(held.from..=held.until).contains(&at) {
             held = part.moved_to(at, slot, held);
             part.held.replace(slot, held);
+            self.note_flips(part);
         }
         held.amount
     }
@@ -180,13 +179,16 @@ impl TallyIndex {
     /// See [`Book::has_met_flipped_bit`](super::Book::has_met_flipped_bit).
     #[inline]
     pub fn has_met_flip(&self) -> bool {
-        self.has_met_flip.get()
+        self.has_met_flip.get() || self.apart.as_ref().is_some_and(HoldSums::has_met_flip)
     }
 
     /// For a part that has just been read.
     #[inline]
     fn note_flips(&self, part: &Part) {
-        if part.held.has_met_flip.get() || part.amended.has_met_flip.get() {
+        if part.held.has_met_flip.get()
+            || part.amended.has_met_flip.get()
+            || part.reserved.has_met_flip.get()
+        {
             self.has_met_flip.set(true);
         }
     }
@@ -229,8 +231,8 @@ fn reservation_digest(slot: Slot, expiry: Timestamp, amount: i64) -> u64 {
 
 impl Part {
     fn reservations(&self, slot: Slot, from: Timestamp) -> impl Iterator<Item = (Timestamp, i64)> {
-        let later = self.reserved.range((slot, from)..).take_while(move |(key, _)| key.0 == slot);
-        later.map(|(key, &amount)| (key.1, amount))
+        let later = self.reserved.from((slot, from)).take_while(move |(key, _)| key.0 == slot);
+        later.map(|(key, amount)| (key.1, amount))
     }
 
     fn amend(&mut self, slot: Slot, at: Timestamp, amendment: Amendment) {
@@ -249,23 +251,19 @@ impl Part {
             (held.until, held.amount) = (held.until.min(expiry), held.amount.wrapping_add(amount));
         }
         self.held.insert(slot, held);
-        let reserved = self.reserved.entry((slot, expiry)).or_default();
-        *reserved = reserved.wrapping_add(amount);
-        if *reserved == 0 {
-            self.reserved.remove(&(slot, expiry));
-            if self.reservations(slot, Timestamp::ZERO).next().is_none() {
-                self.held.remove(slot);
-            }
+        if self.reserved.add((slot, expiry), amount) == 0
+            && self.reservations(slot, Timestamp::ZERO).next().is_none()
+        {
+            self.held.remove(slot);
         }
     }
 
     fn sweep(&mut self, horizon: Timestamp) {
-        let next = self.reserved.range((Excluded(self.swept), Unbounded)).chain(&self.reserved);
+        let next = self.reserved.after(Some(self.swept)).chain(self.reserved.after(None));
         let next =
-            next.take(SWEPT_PER_WRITE.min(self.reserved.len())).inspect(|it| self.swept = *it.0);
+            next.take(SWEPT_PER_WRITE.min(self.reserved.len())).inspect(|it| self.swept = it.0);
         let expired = next.filter(|((_, expiry), _)| *expiry < horizon);
-        for ((slot, expiry), amount) in Vec::from_iter(expired.map(|(&key, &amount)| (key, amount)))
-        {
+        for ((slot, expiry), amount) in Vec::from_iter(expired) {
             self.reserve(slot, expiry, amount.wrapping_neg());
         }
     }
@@ -282,7 +280,7 @@ impl Part {
         let amended = self.amended.iter().map(|(slot, it)| it.digest(slot));
         let mut digest = amended.fold(0, u64::wrapping_add);
         let mut unexplained = self.held.iter().map(|it| it.1.amount).fold(0, i64::wrapping_add);
-        for (&(slot, expiry), &amount) in &self.reserved {
+        for ((slot, expiry), amount) in self.reserved.after(None) {
             digest = digest.wrapping_add(reservation_digest(slot, expiry, amount));
             match self.held.get(slot) {
                 Some(held) if expiry < held.from => {}
@@ -300,7 +298,7 @@ impl Part {
 fn any_change_to_a_reservation_or_to_terms_in_memory_is_noticed() {
     const AT: Timestamp = Timestamp::from_nanos(9);
     let faults: [fn(&mut Part); 5] = [
-        |part| *part.reserved.get_mut(&(1, AT)).unwrap() += 1,
+        |part| _ = part.reserved.add((1, AT), 1),
         |part| part.held.replace(1, Held { amount: 6, ..part.held.get(1).unwrap() }),
         |part| part.held.replace(1, Held { until: Timestamp::MAX, ..part.held.get(1).unwrap() }),
         |part| part.held.remove(1),
@@ -317,6 +315,25 @@ fn any_change_to_a_reservation_or_to_terms_in_memory_is_noticed() {
         assert!(index.is_intact(0..3));
         fault(&mut index.parts[0]);
         assert!(!index.is_intact(0..3));
+    }
+}
+
+#[test]
+fn any_flipped_bit_of_an_amount_that_expires_is_met_before_it_frees_money() {
+    let at = Timestamp::from_nanos;
+    for (field, bit) in (0..3).flat_map(|field| (0..64).map(move |bit| (field, bit))) {
+        let mut index = TallyIndex::default();
+        for (expiry, amount) in [(5, 1_000), (9, 700)] {
+            index.restore(Tally::Expiring { expiry: at(expiry), slot: 1 }.key(), amount);
+        }
+        assert_eq!((index.held(1, at(5)), index.has_met_flip()), (1_700, false));
+        index.parts[0].reserved.spoil((1, at(5)), |(slot, expiry), amount| match field {
+            0 => *slot ^= 1 << (bit % Slot::BITS),
+            1 => *expiry = at(expiry.as_nanos() ^ 1 << bit),
+            _ => *amount ^= 1 << bit,
+        });
+        index.held(1, at(10));
+        assert!(index.has_met_flip(), "field {field}, bit {bit}");
     }
 }
 

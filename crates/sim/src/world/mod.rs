@@ -184,6 +184,12 @@ pub struct World {
 
 impl World {
     /// A newly founded cluster, at the moment its nodes start.
+    /// In the group's leader, which must have such a transfer under way.
+    pub fn flip_bit(&mut self, group: GroupId, what: meridian_engine::UnderWay) {
+        let leader = self.topology.endpoint(self.leader_of(group).expect("it has a leader"), group);
+        self.lane(leader).engine.flip_bit(group, what).expect("it is under way");
+    }
+
     /// Nodes that start from now on have every safeguard of the engine.
     pub fn put_safeguard_back(&mut self) {
         self.options.without.take_if(|it| matches!(it, Safeguard::Engine(_)));

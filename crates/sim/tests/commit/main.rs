@@ -7,6 +7,7 @@ mod ended_holds;
 mod far_participant;
 mod far_reads;
 mod feed_pages;
+mod flipped_bits;
 mod full_disks;
 mod full_wallets;
 mod half_applied;

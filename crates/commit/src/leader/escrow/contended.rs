@@ -13,6 +13,7 @@ use super::queue::Queue;
 use super::{Age, Draw, Place};
 use crate::ledger::PrepareNumber;
 use crate::money::Undecided;
+use crate::parity;
 
 #[derive(Clone, Copy)]
 pub struct Claim {
@@ -27,6 +28,27 @@ pub struct Claim {
     /// What riders may still take of a credit.
     pub spare: i64,
     pub depth: u32,
+    pub parity: u8,
+}
+
+impl Claim {
+    /// Of what judges money or a read. The rest only schedules.
+    #[inline(always)]
+    fn parity(&self) -> u8 {
+        let flags = u64::from(self.is_open) ^ u64::from(self.is_forgone) ^ self.kind as u64;
+        let amounts = (self.stamp.as_nanos() ^ self.change ^ self.spare) as u64;
+        parity::of_words([amounts, self.prepare, flags])
+    }
+
+    #[inline(always)]
+    pub fn sealed(self) -> Self {
+        Self { parity: self.parity(), ..self }
+    }
+
+    #[inline(always)]
+    pub fn is_intact(&self) -> bool {
+        self.parity == self.parity()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +68,10 @@ pub struct ContendedWallet {
     /// Of those credits, what riders may still take and what they have taken.
     pub spare: i128,
     drawn: i128,
+    /// The XOR of those four.
+    parity: i128,
+    /// In a claim that they have taken in or given up.
+    has_met_flip: bool,
     /// In order of stamp. The first is never a released one.
     pub claims: VecDeque<Claim>,
     live_claims: usize,
@@ -69,13 +95,43 @@ pub struct ContendedWallet {
 }
 
 impl ContendedWallet {
+    #[inline(always)]
+    fn sums(&self) -> i128 {
+        self.debits ^ self.credits ^ self.spare ^ self.drawn
+    }
+
+    #[inline(always)]
+    pub fn is_intact(&self) -> bool {
+        self.parity == self.sums() && !self.has_met_flip
+    }
+
+    /// A bit that has flipped in the sums stays visible.
+    #[inline(always)]
+    fn change_sums(&mut self, change: impl FnOnce(&mut Self)) {
+        let before = self.sums();
+        change(self);
+        self.parity ^= before ^ self.sums();
+    }
+
+    /// Adds a claim's amounts to the sums, or with a `sign` of -1 takes them away.
+    #[inline(always)]
+    fn count(&mut self, claim: Claim, sign: i128) {
+        self.has_met_flip |= !claim.is_intact();
+        self.change_sums(|it| {
+            *it.side(claim.change) += sign * i128::from(claim.change).abs();
+            it.spare += sign * i128::from(claim.spare);
+            if sign < 0 && it.drawn > 0 {
+                it.drawn -= i128::from(it.draws.remove(&claim.stamp).unwrap_or(0));
+            }
+        });
+    }
+
     /// Returns the claim's number, for its [`Place`].
     #[inline]
     pub fn add(&mut self, mut claim: Claim) -> u32 {
         claim.depth = claim.depth.max(self.deepest_decided);
         self.deepest = self.deepest.max(claim.depth);
-        *self.side(claim.change) += i128::from(claim.change).abs();
-        self.spare += i128::from(claim.spare);
+        self.count(claim, 1);
         if claim.kind != ActionKind::Post {
             self.operations.count(claim.kind, claim.change, 1);
         }
@@ -97,26 +153,24 @@ impl ContendedWallet {
         if self.claims.get(at).is_none_or(|claim| claim.stamp != stamp) {
             at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
         }
-        let claim = &mut self.claims[at];
-        assert!(std::mem::take(&mut claim.is_open), "a claim is released once");
+        let claim = self.claims[at];
+        assert!(claim.is_open || !claim.is_intact(), "a claim is released once");
+        self.claims[at] = Claim { is_open: false, spare: 0, ..claim }.sealed();
         self.deepest_decided = self.deepest_decided.max(claim.depth);
-        let (change, spare) = (claim.change, std::mem::take(&mut claim.spare));
+        let change = claim.change;
         if claim.kind != ActionKind::Post {
             self.operations.count(claim.kind, change, -1);
             // A low is judged by the present limit and holds, so none may be from before they changed.
             self.lows.take_if(|_| committed.is_some() && claim.kind != ActionKind::Expect);
         }
-        *self.side(change) -= i128::from(change).abs();
-        self.spare -= i128::from(spare);
+        self.count(claim, -1);
         self.live_claims -= 1;
-        if self.drawn > 0 {
-            self.drawn -= i128::from(self.draws.remove(&stamp).unwrap_or(0));
-        }
         if let (Some(lows), Some(timestamp)) = (&mut self.lows, committed) {
             lows.posted(timestamp, change);
             self.lows.take_if(|lows| lows.is_full());
         }
-        while self.claims.pop_front_if(|claim| !claim.is_open).is_some() {
+        while let Some(claim) = self.claims.pop_front_if(|claim| !claim.is_open) {
+            self.has_met_flip |= !claim.is_intact();
             self.passed = self.passed.wrapping_add(1);
         }
         // One claim that is stuck at the front must not keep all the later ones in memory.
@@ -127,24 +181,23 @@ impl ContendedWallet {
 
     pub fn forgo(&mut self, stamp: Timestamp) {
         let at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
-        let claim = &mut self.claims[at];
-        claim.is_forgone = true;
-        let (change, spare) = (std::mem::take(&mut claim.change), std::mem::take(&mut claim.spare));
-        self.operations.count(std::mem::take(&mut claim.kind), change, -1);
-        *self.side(change) -= i128::from(change).abs();
-        self.spare -= i128::from(spare);
-        self.drawn -= i128::from(self.draws.remove(&stamp).unwrap_or(0));
+        let (claim, kind) = (self.claims[at], ActionKind::Post);
+        self.claims[at] = Claim { is_forgone: true, change: 0, spare: 0, kind, ..claim }.sealed();
+        self.operations.count(claim.kind, claim.change, -1);
+        self.count(claim, -1);
     }
 
     /// Takes `amount`, which must be spare, from the credits that will be decided soonest.
     pub(super) fn draw(&mut self, slot: Slot, mut amount: i128, draws: &mut Vec<Draw>) {
-        (self.spare, self.drawn) = (self.spare - amount, self.drawn + amount);
+        self.change_sums(|it| (it.spare, it.drawn) = (it.spare - amount, it.drawn + amount));
         let first = self.claims.partition_point(|claim| claim.stamp < self.spare_from);
         let mut credits = self.claims.range_mut(first..).filter(|claim| claim.spare > 0);
         while amount > 0 {
             let credit = credits.next().expect("P5: a rider takes only what is spare");
             let taken = amount.min(credit.spare.into()) as i64;
-            (credit.spare, amount) = (credit.spare - taken, amount - i128::from(taken));
+            self.has_met_flip |= !credit.is_intact();
+            *credit = Claim { spare: credit.spare - taken, ..*credit }.sealed();
+            amount -= i128::from(taken);
             *self.draws.entry(credit.stamp).or_default() += taken;
             self.spare_from = credit.stamp;
             let Claim { stamp, prepare, depth, .. } = *credit;
@@ -156,10 +209,10 @@ impl ContendedWallet {
     pub(super) fn call_off(&mut self, draw: &Draw) {
         if let Some(drawn) = self.draws.get_mut(&draw.stamp) {
             *drawn -= draw.amount;
-            self.drawn -= i128::from(draw.amount);
             if *drawn == 0 {
                 self.draws.remove(&draw.stamp);
             }
+            self.change_sums(|it| it.drawn -= i128::from(draw.amount));
         }
     }
 
@@ -219,5 +272,45 @@ impl ContendedWallet {
     pub fn lets_wait(&self) -> impl Fn(Age) -> bool {
         let oldest = self.claims.iter().filter(|claim| claim.is_open).map(|claim| claim.age).min();
         move |age| !self.is_behind_older(age) && oldest.is_none_or(|oldest| age < oldest)
+    }
+}
+
+#[test]
+fn any_flipped_bit_of_a_claim_or_of_the_sums_is_met_before_it_changes_what_is_undecided() {
+    let faults: [fn(&mut ContendedWallet, u32); 8] = [
+        |it, bit| it.debits ^= 1 << bit,
+        |it, bit| it.credits ^= 1 << bit,
+        |it, bit| it.spare ^= 1 << bit,
+        |it, bit| it.drawn ^= 1 << bit,
+        |it, bit| it.claims[0].change ^= 1 << bit,
+        |it, bit| it.claims[0].spare ^= 1 << bit,
+        |it, bit| it.claims[0].prepare ^= 1 << bit,
+        |it, _| it.claims[0].is_open ^= true,
+    ];
+    for (fault, bit) in faults.iter().flat_map(|it| (0..64).map(move |bit| (it, bit))) {
+        let mut wallet = ContendedWallet::default();
+        for (stamp, change) in [(1, 70), (2, -60)] {
+            let (stamp, spare) = (Timestamp::from_nanos(stamp), i64::max(change, 0));
+            let (age, kind, prepare, depth, parity, is_forgone) = Default::default();
+            let is_open = true;
+            let claim = Claim {
+                stamp,
+                age,
+                is_open,
+                is_forgone,
+                change,
+                kind,
+                prepare,
+                spare,
+                depth,
+                parity,
+            };
+            wallet.add(claim.sealed());
+        }
+        wallet.draw(0, 5, &mut vec![]);
+        assert!(wallet.is_intact());
+        fault(&mut wallet, bit);
+        wallet.remove(Timestamp::from_nanos(1), Place::default(), None);
+        assert!(!wallet.is_intact(), "bit {bit}");
     }
 }

@@ -20,6 +20,7 @@ mod queue;
 mod table;
 mod waiting;
 
+use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 
 use meridian_model::{Identity, Kind, Reason, WalletId, WalletStatus};
@@ -143,6 +144,8 @@ pub struct Escrow {
     alarms: VecDeque<(Timestamp, Slot)>,
     /// The highest that has rung. None rings twice, so it stays overdue even if the clock goes back.
     pub rung: Timestamp,
+    /// Whether anything that was read has failed its [parity](crate::parity).
+    pub has_met_flip: Cell<bool>,
 }
 
 impl Escrow {
@@ -156,6 +159,7 @@ impl Escrow {
             woken: vec![],
             alarms: VecDeque::new(),
             rung: Timestamp::ZERO,
+            has_met_flip: Cell::new(false),
         }
     }
 
@@ -184,8 +188,31 @@ impl Escrow {
         }
     }
 
+    #[inline(always)]
+    fn note(&self, is_intact: bool) {
+        if !is_intact {
+            self.has_met_flip.set(true);
+        }
+    }
+
+    #[inline(always)]
+    fn claims(&self, slot: Slot) -> Option<&Claims> {
+        self.wallets.get(&slot).inspect(|claims| match claims {
+            Claims::Lone(claim) => self.note(claim.is_intact()),
+            Claims::Contended(contended) => self.note(contended.is_intact()),
+        })
+    }
+
+    #[cfg(feature = "sabotage")]
+    pub fn flip_bit(&mut self, slot: Slot) {
+        match self.wallets.get_mut(&slot).expect("it has claims") {
+            Claims::Lone(claim) => claim.change ^= 32,
+            Claims::Contended(contended) => contended.debits ^= 64,
+        }
+    }
+
     fn contended(&self, slot: Slot) -> Option<&ContendedWallet> {
-        self.wallets.get(&slot)?.contended()
+        self.claims(slot)?.contended()
     }
 
     /// `at` is the stamp that a claim or a decline would get. Holds that expire before it count for nothing.
@@ -208,7 +235,7 @@ impl Escrow {
     #[inline(always)]
     fn is_unhindered(&self, book: &impl Book, posting: Posting, at: Timestamp) -> bool {
         let Posting { slot, change, kind } = posting;
-        let undecided = match self.wallets.get(&slot) {
+        let undecided = match self.claims(slot) {
             Some(Claims::Contended(it)) if it.is_restricted() || it.drain.is_some() => {
                 return false;
             }
@@ -233,7 +260,7 @@ impl Escrow {
     ) -> EscrowVerdict {
         let mut ruling = EscrowVerdict::Claim;
         for &posting @ Posting { slot, change, kind } in claim_request.postings {
-            let claims = self.wallets.get(&slot);
+            let claims = self.claims(slot);
             let contended = claims.and_then(Claims::contended);
             let is_plain = kind == ActionKind::Post;
             let held = if is_plain && change >= 0 { 0 } else { book.unspendable(slot, at) };
@@ -301,7 +328,7 @@ impl Escrow {
         Posting { slot, change, .. }: Posting,
         at: Timestamp,
     ) -> bool {
-        funds(book, slot, at, self.wallets.get(&slot)).fit(change) == Fit::Short
+        funds(book, slot, at, self.claims(slot)).fit(change) == Fit::Short
     }
 
     /// Covers a bid that was just ruled [`EscrowVerdict::Ride`]. Its claim, with this stamp, must follow
@@ -359,7 +386,9 @@ impl Escrow {
                 prepare,
                 spare,
                 depth,
-            };
+                parity: 0,
+            }
+            .sealed();
             let entry;
             (entry, place.wallet) = self.wallets.entry(slot);
             match entry {
@@ -408,7 +437,11 @@ impl Escrow {
         for &Posting { slot, .. } in postings {
             let freed = self.wallets.update(slot, place.wallet, |claims| match claims {
                 Claims::Lone(claim) => {
-                    assert_eq!(claim.stamp, stamp, "released another attempt's claim");
+                    *self.has_met_flip.get_mut() |= !claim.is_intact();
+                    assert!(
+                        claim.stamp == stamp || !claim.is_intact(),
+                        "released another attempt's claim"
+                    );
                     true
                 }
                 Claims::Contended(contended) => {
@@ -427,7 +460,9 @@ impl Escrow {
     /// The stamp of the oldest undecided Prepare on this wallet.
     #[inline]
     pub fn oldest_claim(&self, slot: Slot) -> Option<Timestamp> {
-        self.wallets.get(&slot)?.oldest()
+        let claims = self.claims(slot)?;
+        self.note(claims.contended().and_then(|it| it.claims.front()).is_none_or(Claim::is_intact));
+        claims.oldest()
     }
 
     /// The wallet's undecided claims with stamps up to `at`, oldest first.
@@ -437,14 +472,15 @@ impl Escrow {
         slot: Slot,
         at: Timestamp,
     ) -> impl DoubleEndedIterator<Item = &Claim> {
-        let (lone, many) = match self.wallets.get(&slot) {
+        let (lone, many) = match self.claims(slot) {
             None => (None, None),
             Some(Claims::Lone(claim)) => (Some(claim).filter(|it| it.stamp <= at), None),
             Some(Claims::Contended(it)) => {
                 (None, Some(it.claims.range(..it.claims.partition_point(|it| it.stamp <= at))))
             }
         };
-        lone.into_iter().chain(many.into_iter().flatten()).filter(|it| it.is_open)
+        let all = lone.into_iter().chain(many.into_iter().flatten());
+        all.inspect(|it| self.note(it.is_intact())).filter(|it| it.is_open)
     }
 }
 
