@@ -95,17 +95,8 @@ impl Transfer {
     }
 
     /// Whether it is a draw that this participant is to note, in case all the others should lose it.
-    /// A group that has all the wallets which a capture or void releases need not, since it counts what is reserved.
     pub fn needs_note(&self, group: GroupId, sharding: Sharding) -> bool {
-        let Some((original, operation)) = self.original().zip(self.operation.as_ref()) else {
-            return false;
-        };
-        let Plan { hold, steps } = &operation.plan;
-        let mut held =
-            steps.iter().filter(|it| it.action.held_change() != 0 || it.action == Action::FORGO);
-        if hold.is_some() && held.all(|step| sharding.group_of(step.wallet) == group) {
-            return false;
-        }
+        let Some(original) = self.original() else { return false };
         [self.identity.owner, original.owner].iter().all(|&it| sharding.group_of(it) != group)
     }
 

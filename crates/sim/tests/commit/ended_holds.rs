@@ -35,12 +35,15 @@ fn two_voids_that_forgo_one_share_leave_the_hold_ended() -> Ending {
         it.confirms(capture(hold, &it.legs(5), true));
         hold
     })?;
-    let nodes @ [first, second, third] = it.story.nodes(SHOPS);
-    it.lose(SHOPS, |it| {
-        it.confirms(Kind::Void { hold });
-        it.story.wait(SECOND).unwrap();
-        it.story.world.inject(Fault::BackUp { node: first });
-    })?;
+    let [nodes @ [first, second, third], payers] =
+        [SHOPS, PAYERS].map(|group| it.story.nodes(group));
+    it.story.stop(&[third, payers[2]]);
+    it.confirms(Kind::Void { hold });
+    it.story.wait(SECOND)?;
+    it.story.world.inject(Fault::BackUp { node: first });
+    let lost = [first, second, payers[0], payers[1]];
+    it.story.stop(&lost);
+    it.story.write_off(&lost)?;
     assert_eq!(it.reason(it.payer, Kind::Void { hold }), None);
     it.story.wait(SECOND)?;
     it.story.stop(&nodes);

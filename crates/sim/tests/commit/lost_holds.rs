@@ -366,3 +366,15 @@ fn a_hold_that_has_lost_only_its_payees_empty_leg_stays_confirmed() -> Ending {
     assert_eq!(it.story.balances(&[it.shop, it.payer]), [600, 400]);
     Ok(())
 }
+
+/// Neither group has posted both.
+#[test]
+fn captures_that_each_of_two_groups_has_lost_all_count() -> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
+    let hold = it.hold(1_000);
+    it.lose(SHOPS, |it| it.confirms(capture(hold, &it.legs(300), true)))?;
+    it.lose(PAYERS, |it| it.confirms(capture(hold, &it.legs(400), true)))?;
+    let tries = [301, 300].map(|amount| it.reason(it.shop, capture(hold, &it.legs(amount), true)));
+    assert_eq!(tries, [Some(Reason::Exceeded), None]);
+    Ok(())
+}

@@ -362,3 +362,16 @@ fn a_refund_that_an_old_release_lost_with_its_record_stays_listed_as_half_applie
     it.confirms(whole(&it, other));
     Ok(())
 }
+
+/// Earlier releases did not note a capture in the group that has all its debits.
+#[test]
+#[should_panic(expected = "the captures exceed their hold")]
+fn known_bug_a_capture_that_an_old_release_lost_does_not_count_after_a_second_write_off() {
+    let mut it = old_shop().unwrap();
+    let hold = it.hold(1_000);
+    it.lose(SHOPS, |it| it.confirms(capture(hold, &it.legs(300), true))).unwrap();
+    upgrade(&mut it.story).unwrap();
+    it.lose(PAYERS, |it| it.confirms(capture(hold, &it.legs(400), true))).unwrap();
+    let reason = it.reason(it.shop, capture(hold, &it.legs(301), true));
+    assert!(reason.is_some(), "the captures exceed their hold");
+}

@@ -1,6 +1,6 @@
 //! A random search: holds, captures, voids and refunds, between and during several write-offs.
 //!
-//! A draw *survives* while some wallet's statement has a leg of it that moved money.
+//! A draw is *lost* once no wallet's statement has a leg of it that moved money. Any other must count.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +29,7 @@ struct Search {
     dice: u64,
     wallets: Vec<WalletId>,
     originals: Vec<Original>,
+    lost: BTreeSet<Identity>,
     /// What happened, for a failure's message.
     told: Vec<String>,
 }
@@ -65,14 +66,15 @@ impl Search {
         page.rows
     }
 
-    fn surviving(&mut self) -> BTreeSet<Identity> {
+    fn note_lost_draws(&mut self) {
         let mut found = BTreeSet::new();
         for wallet in self.wallets.clone() {
             let scan = Scan::Statement { wallet, after: Position::end_of(Timestamp::ZERO) };
             let Rows::Statement(lines) = self.rows(wallet, scan) else { panic!() };
             found.extend(lines.iter().filter(|it| it.change != 0).map(|it| it.position.identity));
         }
-        found
+        let draws = self.originals.iter().flat_map(|it| &it.draws).map(|it| it.0);
+        self.lost.extend(draws.filter(|it| !found.contains(it)));
     }
 
     fn is_held_by(&mut self, wallet: WalletId, hold: Identity) -> bool {
@@ -117,7 +119,7 @@ impl Search {
             choice => capture(original, &legs, choice > 1),
         };
         let ends = matches!(kind, Kind::Void { .. } | Kind::Capture { keeps_rest: false, .. });
-        let (surviving, is_void) = (self.surviving(), legs.is_empty());
+        let is_void = legs.is_empty();
         let (identity, Some(outcome)) = self.apply(owner, kind) else { return };
 
         let it = &self.originals[at];
@@ -125,7 +127,7 @@ impl Search {
             let legs = it.draws.iter().filter(|it| counts(&it.0)).flat_map(|it| &it.1);
             legs.filter(|it| it.0 == payer).map(|it| -it.1).sum()
         };
-        let (least, most) = (drawn(&|it| surviving.contains(it)), drawn(&|_| true));
+        let (least, most) = (drawn(&|it| !self.lost.contains(it)), drawn(&|_| true));
         if outcome.verdict != Verdict::Confirmed {
             let is_true = match outcome.reason {
                 // A write-off may have taken what a hold reserved.
@@ -156,7 +158,7 @@ impl Search {
         }
     }
 
-    /// One or two groups lose what happens meanwhile. Returns a node of each, which has kept a copy of that.
+    /// One or two groups lose what happens meanwhile. Returns them. The first node of each has a copy of it.
     fn lose_work(&mut self) -> Result<Vec<usize>, Violation> {
         let groups = Vec::from_iter(BTreeSet::from([self.below(3), self.below(3)]));
         let nodes = Vec::from_iter(groups.iter().map(|&it| self.story.nodes(it)));
@@ -177,7 +179,9 @@ impl Search {
         for it in &mut self.originals {
             it.is_end_kept &= !groups.contains(&(sharding.group_of(it.identity.owner) as usize));
         }
-        self.story.write_off(lost)
+        self.story.write_off(lost)?;
+        self.note_lost_draws();
+        Ok(())
     }
 }
 
@@ -185,7 +189,8 @@ fn search(seed: u64, disks_return: bool) -> Ending {
     let mut story = Story::begin(seed)?;
     let wallets = (0..3).flat_map(|group| story.open(group, [100_000; 2])).collect();
     let (originals, told) = (vec![], vec![format!("seed {seed}")]);
-    let mut it = Search { story, dice: seed << 32, wallets, originals, told };
+    let mut it =
+        Search { story, dice: seed << 32, wallets, originals, lost: BTreeSet::new(), told };
     for _ in 0..3 {
         it.work();
         it.story.wait(SECOND)?;
@@ -206,7 +211,7 @@ fn search(seed: u64, disks_return: bool) -> Ending {
 
 /// `SEEDS=100..200` tries others.
 fn seeds() -> std::ops::Range<u64> {
-    let range = std::env::var("SEEDS").unwrap_or("1..9".into());
+    let range = std::env::var("SEEDS").unwrap_or("100..112".into());
     let (first, end) = range.split_once("..").expect("SEEDS is a range");
     first.parse().unwrap()..end.parse().unwrap()
 }

@@ -273,3 +273,27 @@ fn known_bug_a_resend_of_a_marked_transfer_waits_for_a_stopped_group() {
     story.stop(&[b1, b2, b3]);
     assert_eq!(story.repeat(payment), story.half_applied(payment), "it gets no answer");
 }
+
+/// The owner's group asked what it had lost while no group had the transfer, and does not ask again.
+#[test]
+#[should_panic(expected = "the payee is paid twice")]
+fn known_bug_a_written_off_disk_brings_back_a_leg_that_its_owner_has_lost() {
+    let mut story = Story::begin(1).unwrap();
+    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+    let ([a1, a2, a3], [b1, b2, b3]) = (story.nodes(0), story.nodes(1));
+    story.wait(SECOND).unwrap();
+    story.stop(&[a3, b3]);
+    let payment = story.send(&[(alice, -9), (bob, 9)]);
+    assert_eq!(story.verdict(payment), Verdict::Confirmed);
+    story.wait(SECOND).unwrap();
+    story.world.inject(Fault::BackUp { node: b1 });
+    story.stop(&[a1, a2, b1, b2]);
+    story.write_off(&[a1, a2, b1, b2]).unwrap();
+
+    story.stop(&[b1, b2, b3]);
+    story.world.inject(Fault::Start { node: b1, loss: Loss::SinceBackup });
+    story.write_off(&[b2, b3]).unwrap();
+    assert_eq!(story.balances(&[alice, bob]), [100, 9]);
+    story.repeat(payment);
+    assert_eq!(story.balances(&[bob]), [9], "the payee is paid twice");
+}
