@@ -8,16 +8,10 @@ None of these has been tried.
 
 - A successor that has lost its disk [is not waited for](bugs/drained-tellers.md#what-is-left) while a file from before its time is open.
 - A leader that misses a breach takes transfers until a follower has applied it.
-- A late note may still [count twice](bugs/late-draw-counted-twice.md), and cause a wrong decline, if two draws share its timestamp or a second write-off comes early.
-- After two write-offs, what was still reserved for a voided hold [may be captured](bugs/voided-hold-came-back.md).
-- Two forgone shares of one hold would wrap the sum of its draws, and could open it again. That seems to take three write-offs.
+- A note that 0.4.0 posted late may still [count twice](bugs/late-draw-counted-twice.md), and cause a wrong decline, if the upgrade and a second write-off both come before its group has reconciled.
 - An active reference whose counter drifted while a standby was down can [narrow to its wrong line](bugs/line-behind-a-wide-interval.md) long afterwards. With the third out of reach, that standby may follow it.
 - `restore --name` passes over a `.end` note that appears after `init --from`.
 - A frozen machine may bear out one that [hears only its region's late masters](bugs/lone-machine-with-late-masters.md), while its neighbour has followed the rest.
-
-## Seen once, and not repeated
-- After three write-offs, a restore forgot draws that no group had posted, and one voided hold could be captured on the restored cluster.
-- After two write-offs, a payer's own void was confirmed and left 3 held.
 
 ## Could stop or slow something
 - 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.

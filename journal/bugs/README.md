@@ -322,6 +322,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [harmless-write-offs](harmless-write-offs.md) †: a write-off that loses nothing ends every feed. Its fix was undone.
 - [late-draw-counted-twice](late-draw-counted-twice.md) †: a refund whose leg was posted late counted twice.
 - [voided-hold-came-back](voided-hold-came-back.md) †: a lost hold came back after its void, and was captured.
+- [captures-lost-in-turn](captures-lost-in-turn.md) †: two write-offs let captures exceed their hold, and a returning disk let a resend pay twice.
 
 ## Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.

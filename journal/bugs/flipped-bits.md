@@ -31,7 +31,20 @@ The stories of a breach need a leader that does confirm an overdraft, so they no
 A wallet's newest timestamp is now kept to 8 µs, so a read within that of a posting takes the longer way.
 Each unsaved tally takes 8 bytes more, and each read of tallies one more search in memory.
 
-**What is left.** Parity finds one flipped bit, and no wrong computation. The amounts that are freed as holds expire, and transfers under way, have none.
+**Added later,** for the amounts that expire and for transfers under way (`protocol/src/ports/checked.rs`, `commit/src/parity.rs`):
+
+| what | where its parity is | when it is tested |
+|---|---|---|
+| What expires of a wallet at one time, and each hold that is counted apart | A word beside each | At each read, with the row before it |
+| An open Prepare, on every replica | The one spare byte of its 128 | Before it is posted, aborted, sent again, inherited or saved |
+| A claim, and the sums of a wallet's claims | A spare byte, and a word beside the sums | At each ruling and each read |
+| A transfer or another group's Prepare that waits | A byte | Before it is ruled on, sent or declined |
+| An attempt's timestamp and votes | A byte, and the votes are counted twice | Before it commits |
+
+A sum's parity is changed by the difference, and not worked out afresh, or the next change would make a flipped bit look right. For the same reason the open Prepares are tested before a checkpoint.
+The five stories in `sim/tests/commit/flipped_bits.rs` flip a real bit in a leader. To keep a second copy of each, or to hash it, would also find several flipped bits, but a Prepare would no longer fit two cache lines.
+
+**What is left.** Parity finds one flipped bit, and no wrong computation. These have none: bytes in a buffer on their way to a checksum, a wallet's past low balances, which Prepares ride on which, and the tables that find a claim or a transfer under way.
 The tests are `known_bug_a_leader_that_miscounts_a_balance_confirms_an_overdraft` and `…_declines_a_covered_payment`.
 
 **No check by the leader can end that.** In one run a wallet has 1,124 and pays 500. In another it has 100, and the processor adds 1,024 wherever it works out that balance or its digest.

@@ -43,6 +43,5 @@ While one of those groups is down and no other lacks a leg, it ends `unknown`.
 Format 27 has two more messages, one more record, and 32 bytes of the checkpoint for each late posting, or after a restore for each transfer that is in no journal.
 
 **What is left.** `status` counts marks, whether or not their legs are back. A hold's debit [is no longer posted late](voided-hold-came-back.md).
-A leg that was posted late before `upgrade finalize` is not found, if its group ends its reconciling only afterwards. The whole transfer is then called half applied.
-In `known_bug_a_leg_that_is_posted_late_before_finalize…` the group is resumed while it cannot reach the owner. If reconciling ends before `finalize`, nothing is marked.
+A leg that was posted late under format 26 was not found, and the whole transfer was called half applied. [A search](../repairs-of-old-data.md) now finds it.
 The test of the cost is `known_bug_a_resend_of_a_marked_transfer_waits_for_a_stopped_group`.

@@ -58,12 +58,7 @@ A store opened in 0.05 s with 250,000 settled holds, 0.4 s with a million and 1.
 **The cost** is that read, in a group with a loss, during which its lane does nothing else. Each of its open holds takes about 100 more bytes of memory, by reasoning.
 
 ## What is left
-- A group that has recorded no loss still adds up by expiry. It can have such a reservation if 0.3.0 drew twice on a hold whose owner's group had lost the first draw.
-  The test is `known_bug_an_old_releases_second_void_cancels_a_hold_with_its_expiry`.
-- A cluster that 0.3.0 restored has no loss and no such list in the payer's group, so it adds up by expiry after its upgrade too. An independent test on real processes voided a lost hold of 400 beside one of 600 with the same expiry.
-  After that restore and the upgrade, 200 were shown as held, and a payment of 401 out of 1,000 was confirmed. With a restore by this release it was declined. No fix has been tried.
-  The test is `known_bug_a_cluster_that_an_old_release_restored_spends_held_money`. It does not run 0.3.0, but restores a backup that leaves the lost hold out.
-- If a negative reservation has expired before `upgrade finalize`, reads of the time when it was open show what 0.3.0 showed, though they were right until that expiry. No fix has been tried.
-  The test is `known_bug_a_lost_hold_that_an_old_release_voided_lowers_the_past_if_it_expires_before_finalize`.
+- Three cases of 0.3.0's data were left: a second void in a group with no loss, a cluster that 0.3.0 had restored, and a negative reservation that expired before the upgrade was final.
+  In the second, on real processes, 200 were shown as held for 600, and a payment of 401 out of 1,000 was confirmed. [One scan of holds](../repairs-of-old-data.md) mends all three.
 - A lost hold that was voided could come back and be captured. That was [mended later](voided-hold-came-back.md).
 - Refunds and captures that only one group counted were [mended later](lost-legs.md).

@@ -15,6 +15,10 @@ To leave late notes out would be simpler. But such a note may be all that is lef
 
 **What is left,** by reading. In doubt a note counts as before, so possibly twice. That is so if two draws on one original were noted at the same late timestamp, or if the owner's group was written off before it had told the participant of the lost leg.
 
-**The cost.** No format or frame has changed. A page of notes takes a pass over the group's late postings, and a late note takes one over its lost legs.
+**That was reproduced later,** with a payer's group that could not reach the refund's owner between its late posting and the write-off of the original's group. The last 3 of 9 were declined.
+But the group knows the true timestamp as it posts, since the owner's Commit has it. So from format 28 it logs that with the note (`NotedLate`), and lists the note by the record. The amounts are in it too, so two draws at one timestamp come apart.
+The search above remains for notes of 0.4.0. The test is `a_late_note_counts_once_although_its_group_has_yet_to_reconcile`. No test makes two draws share a timestamp.
+
+**The cost** of the first fix. No format or frame has changed. A page of notes takes a pass over the group's late postings, and a late note takes one over its lost legs.
 
 **The tests.** `a_restore_counts_a_refund_once_although_its_leg_was_posted_late` and `a_draw_that_was_posted_late_counts_once_after_a_write_off_of_its_owners_group` failed before. `a_draw_that_only_its_late_posting_has_kept_still_counts` guards against counting too little.

@@ -31,6 +31,6 @@ Two older stories asserted that such a transfer stays confirmed, and now ask for
 Up to 16 participants of a refund are sent all of it, and keep a tally for each of its legs. So do those of a capture that the payer's group owns.
 
 **What is left.**
-- Before `upgrade finalize` there is neither a note nor a second half: `known_bug_a_refund_that_is_lost_before_an_upgrade_is_final_does_not_count`.
+- Under format 26 there was neither a note nor a second half. [A repair](../repairs-of-old-data.md) now makes up for the second.
 - [More lost draws](draw-lost-in-two-groups.md) and [some wrong marks](half-applied-marks.md) were mended later.
 - A draw is taken for posted if its original's owner has any posting in that very nanosecond.

@@ -26,10 +26,5 @@ The step is written as a reservation of 0, which no release has made, so old ent
 
 **The tests.** Three stories in `sim/tests/commit/returning_holds.rs`, and `a_late_copy_of_a_half_applied_hold_reserves_nothing`.
 
-**A bug that this fix caused,** which is not mended. An independent test of the fix found it, on real processes.
-A write-off takes a payer's opening, and with it that wallet's share of a hold. A void or final capture then forgoes that share, and the wallet's group refuses the step: `wallet 2 does not exist`.
-Before the fix, the plan left that wallet out. Now the hold's other payers keep their money held until the expiry. None is lost, and opening the wallet again lets the void pass.
-The fix stays, since the old bug let a voided hold be captured. The test is `known_bug_a_hold_on_a_wallet_whose_opening_was_lost_cannot_be_voided`.
-
-**What is left,** by reading. If a part of the share is still reserved, a void releases that part, and the hold's group goes on counting the rest as undrawn.
-That rest can be captured only if another write-off takes the void or an earlier capture from the wallet's group.
+**What this fix left.** A void was refused if it forwent the share of a wallet whose opening was lost, so the other payers' money stayed held. An independent test found that, on real processes.
+And a void that released a part of a share left the rest to be captured after another write-off. [Recording the end](../ended-holds.md) mended both.

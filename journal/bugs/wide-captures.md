@@ -29,9 +29,26 @@ The tests are `a_flood_of_wide_captures_on_many_owners_holds_leaves_room_for_ano
 
 **What is left.** A leader must read a hold once to learn that it is wide. For the 4,096 holds that still made another payer wait 1.2 to 2.0 s, in the dev profile, with three nodes on three cores of a busy machine. No node grew by over 10 MiB.
 
-## Still open
+## Narrow captures
 
 A tester of the limit found that captures of holds with up to 64 legs, in up to 17 groups, count against nothing. One that names no legs has a weight of 1, and takes about 13 times the CPU of the same plain transfer.
 On seven cores of a busy machine, one batch of 4,096 made another payer wait 2.8 to 6.6 s. With 12,288 and their resends that was 10 to 12.7 s, and a node grew to 1.5 GiB. The same legs as transfers cost that payer 0.3 s.
 
-No fix was tried. It would have to charge for such a capture's notes too, and leave ordinary captures alone. The test is `known_bug_a_batch_of_narrow_captures_counts_against_no_limit`.
+Now every draw is charged by one rule: the legs that it does not show, plus a sixteenth of its legs for each group that notes it, less an allowance of 12. That covers any capture of up to 8 legs.
+A draw within the allowance is never refused, even beside its own token's flood. The tests are `a_batch_of_narrow_captures_is_limited_by_what_it_takes_beyond_card_captures` and `a_batch_of_captures_is_refused_only_if_its_holds_are_wider_than_a_card_payment`.
+
+| option | why not |
+|---|---|
+| Charge all of a draw's work once it passes the allowance | The list of debts would be shorter, but a ninth leg would cut a batch from unlimited to about a thousand. |
+| Keep the first 16 groups' notes free | They are half the work of the capture that was reported. |
+
+**The cost.** The first 16 groups' notes now count for wide draws too. A node plans 20 refunds a second of 1,000 legs in 116 groups, for 23 before, and 579 of 64 legs in 64 groups, for 736.
+Of one owner's batch it takes 863 captures of 16 legs in 16 groups, or 142 of 64 legs, and the rest are refused and sent again. Those figures are the limit's own, from its unit tests.
+
+One owner's batch of 4,096 captures without legs, on three nodes with 17 groups that shared three cores of a very busy machine. Both are development builds, in one run each.
+
+| | confirmed at once | another payer's longest wait | a node's peak memory |
+|---|---|---|---|
+| 64 legs, before | 963, and the rest `unknown` | 6.39 s | 835 MiB |
+| 64 legs, after | 284, and the rest refused | 0.69 s | 298 MiB |
+| 8 legs, after | all | 0.69 s | 178 MiB |

@@ -228,3 +228,38 @@ fn a_statement_keeps_the_reference_of_a_transfer_that_only_its_payee_has_lost() 
     let counts = [0, 1, 2].map(|id| printed.matches(&format!("invoice-{id}")).count());
     assert_eq!(counts, [1, 0, 1], "{printed}");
 }
+
+/// Only the original's group remembers the refund, and no wallet has a posting of it for a backup to find.
+#[test]
+#[should_panic(expected = "the restored cluster answers otherwise")]
+fn known_bug_a_restore_forgets_a_refund_that_two_write_offs_took_from_all_its_groups() {
+    let mut layout = small();
+    (layout.nodes, layout.lanes, layout.shape.shards, layout.shape.groups) = (6, 1, 2, Some(2));
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(3, 100);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    // The shop's wallet, 3, is on the even nodes, and the payer's on the odd ones.
+    cluster.run("transfer --id 1 --owner 3 2:-9 3:9").succeeds();
+    cluster.run("audit --transfers").succeeds();
+    ["node4", "node5"].into_iter().for_each(|name| cluster.fleet.kill(name).unwrap());
+    let refund = |id| format!("transfer --id {id} --owner 2 --refunds 3:1 2:9 3:-9 --timeout 2m");
+    cluster.run(&refund(2)).succeeds();
+    for (group, named) in [(0, "node0,node2,node5"), (1, "node1,node3")] {
+        let nodes = [0, 2, 4].map(|first| format!("node{}", first + group));
+        for name in &nodes[..2] {
+            cluster.fleet.kill(name).unwrap();
+            disk::erase(&cluster.fleet.data_dir(name).unwrap()).unwrap();
+        }
+        nodes.iter().for_each(|name| cluster.fleet.start(name).unwrap());
+        let write_off = format!("release --group {group} --write-off {named} --accept-data-loss");
+        eventually("the group is released", || cluster.run(&write_off).0.status.success());
+    }
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    assert_eq!(cluster.balances(&[2, 3]), [91, 109]);
+
+    let place = tempfile::tempdir().unwrap();
+    cluster.run(&format!("backup --to {}", place.path().display())).succeeds();
+    let restored = crate::backup::restore(place.path(), "--shards 2");
+    let [live, restored] = [cluster, restored].map(|it| it.run(&refund(3)).0.status.code());
+    assert_eq!(live, restored, "the restored cluster answers otherwise");
+}

@@ -1,0 +1,29 @@
+# Captures that two groups lost in turn exceeded their hold
+
+**Who found it.** A random search (`sim/tests/commit/several_write_offs.rs`). It plays holds, captures, voids and refunds through three write-offs, and in half of its runs a written-off disk returns.
+It checks each answer against the wallets' statements. On the rules of 0.4.0 it soon found [a void that left money held](../ended-holds.md). With that mended, seed 110 found this.
+
+**How it showed.** The shop's group lost a capture of 300, and later the payer's group lost one of 400. Of a hold of 1,000, another 600 could be captured.
+
+**The cause.** A group that had all of a capture's debits did not [note](draw-lost-in-two-groups.md) it, since it counts what is reserved. A capture is held to the smaller of the two counts, and here each lacked another capture.
+
+**The fix** deletes that exception: every participant notes every draw, voids too. The test is `captures_that_each_of_two_groups_has_lost_all_count`. Seeds 1 to 199 of both searches then passed.
+
+| option | why not |
+|---|---|
+| List the payer's own tallies of the hold as its notes | They are filed by wallet, so each reconciling would read all holds. |
+| Log the difference whenever a report shows one | A report is made only when a draw falls short, and here none does. |
+
+**The cost.** The payer's group of a card capture is sent the whole capture, and keeps three more tallies for good.
+
+That was measured together with the ends and the new parity, on `cards` at 8,000 a second for 45 s. Three nodes of development builds took 56.4 and 55.9 s of CPU before, and 54.9 and 53.2 s after, in turn.
+A node's folder had 152 and 156 MB before, and 156 after. So the cost is within the noise of a very busy machine, at a load at which waking takes much of the CPU. It was not measured near capacity.
+
+## What is left
+- Earlier releases made no such notes. So a hold whose group lost a capture under them is still open to a second write-off, until it expires. So is the rest that their void of it left.
+  The test is `known_bug_a_capture_that_an_old_release_lost_does_not_count_after_a_second_write_off`. A repair would have to compare the two counts of each open hold, after the review of every peer.
+- Seed 29 found another fault. One write-off takes a transfer from all its groups, so its owner finds nothing when it reconciles. Then a participant's written-off disk is the survivor of a second write-off, and has its leg again.
+  The owner does not ask again, so a resend pays twice, and a refund does not count. The test is `known_bug_a_written_off_disk_brings_back_a_leg_that_its_owner_has_lost`, and the search now excuses a draw that was ever lost whole.
+- A restore forgets a draw that two write-offs took from all its groups in turn. That had been seen once, and an aimed scene repeats it on real processes. The original's group still counts the draw, but a backup finds draws by their postings, and there is none.
+  So the live cluster declines a second refund, or a capture of the voided hold, and the restored one confirms it. No money has moved twice, and the live cluster would confirm it too had one write-off taken both copies.
+  The test is `known_bug_a_restore_forgets_a_refund_that_two_write_offs_took_from_all_its_groups`. A fix needs a call that lists a group's lost draws and marks, for the backup to keep.

@@ -1,0 +1,39 @@
+# Repairing what earlier releases left after write-offs
+
+**The problem.** Five known bugs were in data that 0.3.0 had written, or 0.4.0 before `upgrade finalize`. Deleting the old rules does not mend that data, and a cluster that 0.4.0 has finalized still has it.
+
+| damage | repair |
+|---|---|
+| A hold is below zero. It hides behind another with its expiry, or lowers reads of the past. | The *scan* adds up each hold's tallies, and logs those that were ever negative. |
+| A group reconciled without the second half. Transfers whose legs it lost stay "confirmed", and lost refunds do not count. | The *review* runs that half now, over the time from its first loss until its sums last began again. |
+| A leg was posted late with no record, so a whole transfer is called half applied. | A *search* of that wallet's history, when the leg is first missed. |
+
+All three are records of the group's own log (`commit/src/ledger/repairs.rs`), and its leader does the reading (`commit/src/leader/repairs.rs`).
+A state that lacks the first record has not begun. So the same code serves an upgrade, a restore, and a write-off that takes a group back to before its repairs. The migration of folders knows nothing of them.
+
+| option | why not |
+|---|---|
+| Repair each folder as it is migrated | Replicas are at different entries, so they would find different things. The pause would grow with the history. |
+| Keep a group read-only until it has finished | That is minutes or hours on a large ledger. |
+| Scan in the background, and judge payments as before meanwhile | Held money could be spent until the scan got there. |
+| Search for every marked transfer at once | Only the owner knows a mark's wallets, and a cluster that 0.3.0 restored has marks with no loss in the wallet's group. |
+
+**What waits,** so that no answer is wrong meanwhile:
+- Until its scan ends, every replica counts all holds apart, which a group with a loss did for good in 0.4.0. After it, only a group with an unexpired hold below zero does. The index's own list of negative sums is gone.
+- A read of what was held in the past adds up the wallet's holds itself. If that takes over 4,096 rows, it waits for the scan.
+- A draw on an original from before the last loss waits for the review. One group that is down holds those up.
+
+**Wrong guesses.** The plan was to log each hold whose sum is negative. But 0.3.0 could post a lost hold late, after its void, so a sum can be negative only for a time. The scan looks at every prefix.
+The review first counted a refund twice if 0.3.0 had posted it late in its original's group. A listed draw now names its identity, and is searched for first. Both were found by reading, before any run.
+A group cannot tell a loss of format 26 from one of 27, so it reviews both. Draws and marks are keyed, and nothing counts twice.
+
+**The tests** are in `sim/tests/commit/repairs.rs`. With a safeguard removed, the simulator's groups write their logs as 0.3.0 did, and then restart with it. `models/repairs.pml` has the changes of leader.
+
+## What cannot be repaired
+A refund that 0.3.0 lost from both its owner's group and its original's has left plain postings, which name no original.
+Take two payments of 100 between the same wallets. In one run the first is refunded, and in the other the second, under the same id. After the write-off every disk is the same in both.
+To count it against either, or both, gives a wrong decline in one run. So `audit --transfers` names it, its resend says "half applied", and the runbook tells the operator to look it up.
+
+## What is left
+An owner calls a transfer with a lost leg "confirmed" until the review reaches it, as it did before the upgrade. It cannot know that a peer has yet to ask.
+A restore by 0.3.0 did not count a refund whose leg its original's group had lost, and the restored group has no loss to review. The audit names that refund too.
