@@ -137,6 +137,28 @@ mod tests {
     }
 
     #[test]
+    fn a_timestamp_of_zero_is_no_time() {
+        for (receive, transmit, is_taken) in [(0, 1, false), (1, 0, false), (1, 1, true)] {
+            let mut follower = Follower::new(None, SOURCE_POLL, 1);
+            let request = follower.poll_transmit(Monotonic::ZERO).unwrap();
+            let origin = Packet::decode(&request, None).unwrap().transmit;
+            let [receive, transmit] = [receive, transmit].map(crate::ntp::WireTime);
+            let answer = Packet {
+                mode: Mode::Server,
+                stratum: 1,
+                origin,
+                receive,
+                transmit,
+                ..Packet::request(0)
+            };
+            assert_eq!(
+                follower.receive(&answer.encode(None), Monotonic::from_nanos(9)).is_some(),
+                is_taken
+            );
+        }
+    }
+
+    #[test]
     fn each_kiss_for_the_rate_doubles_the_gap() {
         assert_eq!(requests(*b"RATE", true), [0, 1, 3, 7, 15, 31]);
     }

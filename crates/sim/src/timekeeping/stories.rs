@@ -307,6 +307,21 @@ fn one_source_that_steps_or_drifts_away_moves_and_widens_nothing() -> Ending {
 }
 
 #[test]
+fn a_spell_of_slow_answers_from_the_sources_costs_no_more_than_none() -> Ending {
+    for slow in [19, 60] {
+        let mut run = begin(1, true, None)?;
+        run.is_true = true;
+        run.masters.hosts.iter_mut().for_each(|it| {
+            it.source.reach = (millis(slow).ppm(500_000), millis(slow).ppm(500_000))
+        });
+        run.run_for(secs(5))?;
+        assert!(run.read(0).unwrap().interval.width() < millis(5));
+        run.assert_never_refused();
+    }
+    Ok(())
+}
+
+#[test]
 fn a_master_whose_counter_jumps_is_back_within_15_s() -> Ending {
     for (has_sources, by) in
         [(true, 3), (true, -3_000), (true, 3_600_000), (false, 3), (false, -3_000)]
