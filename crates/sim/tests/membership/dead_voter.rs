@@ -215,6 +215,8 @@ fn the_leader_forgets_a_promotion(options: Options) -> Ending {
     story.wait_for_drop(a, c)?;
     story.wait(secs(1))?;
     story.then(Fault::BackUp { node: a });
+    // Otherwise its masters would know that the backup is old.
+    story.then(Fault::SlowTime { node: a, lag: Span::ZERO, length: secs(2) });
     story.start(c);
     assert!(story.wait_for(a, Step::Promotes(c), secs(10))?);
     assert!(story.wait_for(a, Step::CommitsChange, secs(1))?);
