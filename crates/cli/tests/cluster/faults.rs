@@ -295,7 +295,7 @@ fn masters_that_are_slow_to_reach_cause_no_refusal_while_the_last_agreement_serv
 
 /// No log knows of the last `Now`, and no node is left to tell the others.
 #[test]
-fn nodes_that_restart_after_time_has_stepped_back_wait_for_it() {
+fn nodes_that_restart_after_the_sources_have_stepped_back_tell_no_earlier_time() {
     let mut cluster = Cluster::start();
     cluster.fleet.wait_for(Goal::Settled).unwrap();
     let said = block_on(cluster.client.now_on(0)).unwrap().earliest;
@@ -309,7 +309,7 @@ fn nodes_that_restart_after_time_has_stepped_back_wait_for_it() {
     eventually("the time is saved", || nodes.iter().all(|node| saved(node) > said.as_nanos()));
     nodes.iter().for_each(|node| cluster.fleet.kill(node).unwrap());
     for master in cluster.fleet.cluster().masters_in(0) {
-        cluster.run(&format!("fault {} lie -5s", master.name)).succeeds();
+        cluster.run(&format!("fault {} step -5s", master.name)).succeeds();
     }
     nodes.iter().for_each(|node| cluster.fleet.start(node).unwrap());
     eventually("node0 tells the time again", || {
