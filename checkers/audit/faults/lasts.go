@@ -64,25 +64,21 @@ func (s *scene) namedHalfApplied() (named []record.Commit) {
 	return named
 }
 
-// upgrade takes each node to this release, back, and forward again, by a stop or a kill. Once that is
-// final, the old release must refuse a node's folder and leave it whole.
+// upgrade stops or kills every process, migrates, and starts them on this release. The old release must
+// then refuse a node's folder and leave it whole.
 func (s *scene) upgrade() {
-	present := s.binary
-	for _, binary := range []string{present, s.previous, present} {
-		for _, i := range s.random.Perm(len(s.nodes)) {
-			if s.random.IntN(2) == 0 {
-				s.kill(s.nodes[i])
-			} else {
-				s.term(func() {}, s.nodes[i])
-			}
-			s.binary = binary
-			s.start(s.nodes[i])
-			s.binary = present
-			s.awaitWhole()
-			s.pause(2, 3)
-		}
+	s.meridian("upgrade", "check")
+	if s.random.IntN(2) == 0 {
+		s.kill(s.nodes...)
+	} else {
+		s.term(func() {}, s.nodes...)
 	}
-	s.meridian("upgrade", "finalize")
+	s.kill(slices.Concat(s.masters, s.references)...)
+	for _, m := range slices.Concat(s.masters, s.nodes) {
+		s.meridian("migrate", "--name", m.Name)
+	}
+	s.start(slices.Concat(s.references, s.masters, s.nodes)...)
+	s.awaitWhole()
 	s.pause(2, 2)
 	a := s.nodes[slices.IndexFunc(s.nodes, func(m *member) bool { return m.Name == s.a.Name })]
 	s.kill(a)
@@ -90,7 +86,7 @@ func (s *scene) upgrade() {
 	defer cancel()
 	said, _ := exec.CommandContext(ctx, s.previous, "node", "--cluster", s.cluster.Path, "--name", a.Name).CombinedOutput()
 	if ctx.Err() != nil {
-		must(fmt.Errorf("the old release runs on the folder of %s after the upgrade is final", a.Name))
+		must(fmt.Errorf("the old release runs on the folder of %s after its migration", a.Name))
 	}
 	log.Printf("  the old release said: %s", said)
 	s.start(a)

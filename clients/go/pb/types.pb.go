@@ -1007,10 +1007,12 @@ type Invalid struct {
 	Wallet uint64                 `protobuf:"fixed64,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
 	Count  uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// In decimal: it may not fit 64 bits.
-	Sum           string `protobuf:"bytes,4,opt,name=sum,proto3" json:"sum,omitempty"`
-	Holds         string `protobuf:"bytes,5,opt,name=holds,proto3" json:"holds,omitempty"`
-	Expected      string `protobuf:"bytes,6,opt,name=expected,proto3" json:"expected,omitempty"`
-	Timestamp     int64  `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Sum       string `protobuf:"bytes,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	Holds     string `protobuf:"bytes,5,opt,name=holds,proto3" json:"holds,omitempty"`
+	Expected  string `protobuf:"bytes,6,opt,name=expected,proto3" json:"expected,omitempty"`
+	Timestamp int64  `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// With KIND_HISTORY_LOST: the cursor is too old to judge, and its reader may have had nothing that was lost.
+	MayBeSound    bool `protobuf:"varint,8,opt,name=may_be_sound,json=mayBeSound,proto3" json:"may_be_sound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,6 +1094,13 @@ func (x *Invalid) GetTimestamp() int64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *Invalid) GetMayBeSound() bool {
+	if x != nil {
+		return x.MayBeSound
+	}
+	return false
 }
 
 type Refused struct {
@@ -1271,7 +1280,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\fhalf_applied\x18\x05 \x01(\v2\x18.meridian.v1.HalfAppliedH\x00R\vhalfAppliedB\a\n" +
 	"\x05class\"+\n" +
 	"\vHalfApplied\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\x9a\a\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\xbc\a\n" +
 	"\aInvalid\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.meridian.v1.Invalid.KindR\x04kind\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\x06R\x06wallet\x12\x14\n" +
@@ -1279,7 +1288,9 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x03sum\x18\x04 \x01(\tR\x03sum\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\tR\x05holds\x12\x1a\n" +
 	"\bexpected\x18\x06 \x01(\tR\bexpected\x12\x1c\n" +
-	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\"\xcf\x05\n" +
+	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\x12 \n" +
+	"\fmay_be_sound\x18\b \x01(\bR\n" +
+	"mayBeSound\"\xcf\x05\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_LEG_COUNT\x10\x01\x12\x13\n" +

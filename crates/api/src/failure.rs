@@ -229,6 +229,11 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
         }
         Invalid::Cursor => plain(Kind::Cursor),
         Invalid::OtherPartition => plain(Kind::OtherPartition),
+        Invalid::CursorTooOld { after } => pb::Invalid {
+            timestamp: after.as_nanos(),
+            may_be_sound: true,
+            ..plain(Kind::HistoryLost)
+        },
         Invalid::HistoryLost { after } => {
             pb::Invalid { timestamp: after.as_nanos(), ..plain(Kind::HistoryLost) }
         }
@@ -281,6 +286,9 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
         Kind::LedgerFull => Invalid::LedgerFull { wallets_max: wire.count },
         Kind::Cursor => Invalid::Cursor,
         Kind::OtherPartition => Invalid::OtherPartition,
+        Kind::HistoryLost if wire.may_be_sound => {
+            Invalid::CursorTooOld { after: Timestamp::from_nanos(wire.timestamp) }
+        }
         Kind::HistoryLost => Invalid::HistoryLost { after: Timestamp::from_nanos(wire.timestamp) },
         Kind::Period => Invalid::Period { start: Timestamp::from_nanos(wire.timestamp) },
         Kind::AncientTimestamp => {

@@ -60,7 +60,7 @@ enum Command {
     Changes(operate::changes::Args),
     /// Bring the data of an earlier release up to date: a stopped local cluster, or one node's folder.
     Migrate(migrate::Args),
-    /// Show which release each node runs.
+    /// Show which release each node runs, and check the cluster before a migration.
     Upgrade(operate::upgrade::Args),
     /// Back up the ledger to a folder or to S3, once or continuously.
     Backup(backup::Args),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meridian_api::pb;
 use meridian_cluster::{ClusterFile, Role};
-use meridian_model::NodeId;
+use meridian_model::{Format, NodeId};
 use tonic::{Response, Status};
 
 use crate::dial::{Admin, Dialer};
@@ -65,6 +65,11 @@ impl Courier {
             return self.fetch_any(node).await;
         }
         Ok(theirs.text)
+    }
+
+    /// The format of the node's release, or 0 if that is below 28. Unlike its status, this takes no token.
+    pub async fn format(&self, node: NodeId, ours: &ClusterFile) -> Result<Format, Cause> {
+        Ok(self.compare(node, ours).await?.format)
     }
 
     /// The node's file, however old it is.

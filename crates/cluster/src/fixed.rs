@@ -53,21 +53,20 @@ impl Node {
 }
 
 impl ClusterFile {
-    pub(crate) fn shape(&self) -> String {
+    fn shape(&self) -> String {
+        self.shape_with(self.restored.as_ref())
+    }
+
+    pub(crate) fn shape_with(&self, origin: Option<&Restored>) -> String {
         let Self { regions, shards, groups, replicas, .. } = self;
         let founders = self.nodes.iter().filter(|node| node.joined == 0).count();
-        let origin = self.fixed_origin().map_or(String::new(), |Restored { series, ts }| {
+        let origin = origin.map_or(String::new(), |Restored { series, ts }| {
             format!(", restored from series = {series}, ts = {ts}")
         });
         format!(
             "regions = {regions}, shards = {shards}, groups = {groups}, replicas = {replicas}, \
              {founders} founders{origin}"
         )
-    }
-
-    /// A cluster that was founded before format 27 has labels, greetings and signatures without it.
-    pub(crate) fn fixed_origin(&self) -> Option<&Restored> {
-        self.restored.as_ref().filter(|_| self.formats_until(0).any(|it| it.format >= 27))
     }
 
     /// For the label of the node's data folder.

@@ -30,7 +30,8 @@ impl ClusterFile {
     }
 
     fn history(&self) -> String {
-        let mut text = format!("{} {} {}\n", self.id, self.epoch, self.shape());
+        let mut text =
+            format!("{} {} {}\n", self.id, self.epoch, self.shape_with(self.first_origin()));
         for node in &self.nodes {
             let _ = writeln!(text, "{} {}", node.retired.unwrap_or(u32::MAX), node.identity());
             if let Some(epoch) = node.survivor {

@@ -11,6 +11,7 @@ mod file;
 mod fixed;
 mod history;
 mod layout;
+mod legacy;
 mod lookup;
 mod newest;
 mod pieces;

@@ -20,7 +20,9 @@ impl ClusterFile {
     }
 
     pub fn remember_in(&self, folder: &Path) -> Result<()> {
-        if self.remembered_in(folder).is_some_and(|it| it.history_hash() == self.history_hash()) {
+        let is_alike =
+            |it: Self| it.history_hash() == self.history_hash() && it.restored == self.restored;
+        if self.remembered_in(folder).is_some_and(is_alike) {
             return Ok(());
         }
         write_sealed(&folder.join(REMEMBERED), &self.to_text()?)

@@ -266,7 +266,7 @@ pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
         old.sharding() == new.sharding() && old.replicas == new.replicas,
         "`regions`, `shards`, `groups` and `replicas` cannot change"
     );
-    require!(old.fixed_origin() == new.fixed_origin(), "`[restored]` cannot change");
+    require!(old.restored == new.restored, "`[restored]` cannot change");
     let history = |cluster: &ClusterFile| {
         let nodes = cluster.nodes.iter().enumerate().filter(|(_, it)| it.joined <= old.epoch);
         let nodes = nodes.map(|(id, it)| {

@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use meridian_cluster::{
-    Address, Change, ClusterFile, Error, Lead, LocalLayout, PeerTls, Restored, Role, Upgrade,
+    Address, Change, ClusterFile, Error, Lead, LocalLayout, PeerTls, Restored, Role,
 };
 use rustls::{ClientConnection, Connection, ServerConnection};
 use tempfile::TempDir;
@@ -42,27 +42,23 @@ fn folders_peers_and_running_nodes_refuse_another_restored_time() {
 }
 
 #[test]
-fn a_cluster_that_an_earlier_release_restored_keeps_its_labels_and_greetings() {
-    let (_folder, mut old) = created();
-    old.formats[0].format = 26;
-    let finalize = Change { formats: vec![Upgrade::to_this_release()], ..Change::default() };
-    for plain in [old.with(&finalize).unwrap(), old] {
-        let restored = restored_to(1, &plain);
-        assert_eq!(restored.roster().file_version(), plain.roster().file_version());
-        assert_eq!(restored.shape_for(0), plain.shape_for(0));
-    }
+fn a_cluster_that_an_earlier_release_restored_keeps_its_signatures_and_may_have_lost_its_origin() {
+    let (_folder, mut plain) = created();
+    plain.formats[0].format = 26;
+    let restored = restored_to(1, &plain);
+    assert_eq!(restored.history_digest(), plain.history_digest());
+    assert_eq!(restored.first_shape_for(0), plain.shape_for(0));
+    assert!(plain.check_unedited_before_migration(&restored, "the folder").is_ok());
 }
 
 #[test]
-#[should_panic(expected = "nodes that restored different times talk")]
-fn known_bug_hosts_that_restored_different_times_form_one_cluster_if_0_3_0_founded_it() {
+fn hosts_that_restored_different_times_are_refused_although_0_3_0_founded_their_cluster() {
     let (_folder, mut old) = created();
     old.formats[0].format = 26;
     let [ours, theirs] = [1, 2].map(|ts| restored_to(ts, &old));
-    let is_refused = ours.roster().contradicts(theirs.roster().file_version())
-        || ours.shape_for(0) != theirs.shape_for(0)
-        || ours.check_unedited(&theirs, "the folder").is_err();
-    assert!(is_refused, "nodes that restored different times talk");
+    assert!(ours.roster().contradicts(theirs.roster().file_version()));
+    assert_ne!(ours.shape_for(0), theirs.shape_for(0));
+    assert!(ours.check_unedited_before_migration(&theirs, "the folder").is_err());
 }
 
 #[test]

@@ -468,4 +468,10 @@ pub enum Invalid {
     /// Only in a group's log. It stops copies of an opening, which get the first answer.
     #[error("the request has already opened {created} wallets")]
     AlreadyOpened { created: u32 },
+    /// As [`Invalid::HistoryLost`], for a cursor that may as well be sound.
+    #[error(
+        "the cursor is too old to judge: it does not say whether it was made before or after a \
+         write-off. Events up to {after} are unchanged"
+    )]
+    CursorTooOld { after: Timestamp },
 }

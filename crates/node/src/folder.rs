@@ -20,13 +20,6 @@ pub fn label(cluster: &ClusterFile, node: NodeId) -> Label {
     Label { cluster: cluster.id.clone(), node, shape: cluster.shape_for(node) }
 }
 
-/// Brings the node's data folder up to date, and returns the format that it had. An empty one has none.
-pub fn migrate(cluster: &ClusterFile, name: &str) -> anyhow::Result<Option<u32>> {
-    let (id, node) = cluster.node(name)?;
-    cluster.check_release()?;
-    Ok(Store::migrate(&cluster.locate(&node.data_dir), &label(cluster, id))?)
-}
-
 pub fn open(
     cluster: &ClusterFile,
     node: NodeId,

@@ -59,7 +59,7 @@ pub mod policy {
 }
 
 pub use archive::ArchiveOptions;
-pub use folder::{RESTORING, migrate};
+pub use folder::{RESTORING, label};
 pub use log_output::LogOutput;
 pub use meridian_engine::relay::DIRECT_PEERS_MAX;
 pub use meridian_store::{EXIT_DISK_FAILED, OpenError};

@@ -21,7 +21,7 @@ pub enum OpenError {
     Foreign { folder: PathBuf, what: &'static str, found: String, expected: String },
     #[error(
         "the data folder {folder} has format {format}, from an earlier release. Nothing was changed. \
-         Stop the cluster and run `meridian migrate`: CHANGELOG.md has the steps."
+         Stop all nodes, and run `meridian migrate` on each host: docs/deploy.md has the steps."
     )]
     NeedsMigration { folder: PathBuf, format: u32 },
     #[error(

@@ -44,7 +44,7 @@ impl Label {
         ]
     }
 
-    fn text(&self, format: u32) -> String {
+    pub(crate) fn text(&self, format: Format) -> String {
         let fields = self.fields().map(|(name, value)| format!("{name}: {value}\n")).concat();
         let body = format!("format: {format}\n{fields}");
         format!("{body}crc32: {:08x}\n", crc32fast::hash(body.as_bytes()))
@@ -55,6 +55,34 @@ impl Label {
 fn checked_body(bytes: &[u8]) -> Option<&str> {
     let (body, checksum) = str::from_utf8(bytes).ok()?.rsplit_once("crc32: ")?;
     (checksum == format!("{:08x}\n", crc32fast::hash(body.as_bytes()))).then_some(body)
+}
+
+fn field<'a>(body: &'a str, name: &str) -> Option<&'a str> {
+    body.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+}
+
+pub(crate) struct FoundLabel<'a> {
+    folder: &'a Path,
+    pub format: Format,
+    body: String,
+}
+
+impl FoundLabel<'_> {
+    pub fn check(&self, label: &Label) -> Result<(), OpenError> {
+        for (what, expected) in label.fields() {
+            let unlabelled = || OpenError::Unlabelled(self.folder.into());
+            let found = field(&self.body, what).ok_or_else(unlabelled)?.to_owned();
+            if found != expected {
+                return Err(OpenError::Foreign {
+                    folder: self.folder.into(),
+                    what,
+                    found,
+                    expected,
+                });
+            }
+        }
+        Ok(())
+    }
 }
 
 /// A folder that this process alone may use.
@@ -154,49 +182,34 @@ impl Folder {
         }
     }
 
-    /// The format of a folder that is ours, if this release can read it.
-    fn read_format(&self, label: &Label) -> Result<u32, OpenError> {
+    /// Fails unless this release can read the folder, if only after a migration.
+    pub fn label(&self) -> Result<FoundLabel<'_>, OpenError> {
         let body = self.read_label(LABEL)?.or(self.read_label(LABEL_COPY)?);
         let unlabelled = || OpenError::Unlabelled(self.path.clone());
         let body = body.or(self.read_label(DRAFT_LABEL)?).ok_or_else(unlabelled)?;
-        let field = |what| {
-            let found = body.lines().find_map(|line| line.strip_prefix(what)?.strip_prefix(": "));
-            found.ok_or_else(unlabelled)
-        };
-        let format = field("format")?.parse().map_err(|_| unlabelled())?;
+        let format =
+            field(&body, "format").and_then(|it| it.parse().ok()).ok_or_else(unlabelled)?;
         if !(FIRST_FORMAT..=FORMAT).contains(&format) {
             return Err(OpenError::UnknownFormat { folder: self.path.clone(), format });
         }
-        for (what, expected) in label.fields() {
-            let found = field(what)?.to_owned();
-            if found != expected {
-                let folder = self.path.clone();
-                return Err(OpenError::Foreign { folder, what, found, expected });
-            }
-        }
-        Ok(format)
+        Ok(FoundLabel { folder: &self.path, format, body })
     }
 
     /// Changes nothing unless the folder is ours and needs no migration. Then it writes any label that is damaged.
     pub fn check_label(&self, label: &Label) -> Result<(), OpenError> {
-        match self.read_format(label)? {
-            FORMAT => self.write_labels(&label.text(FORMAT)),
-            format => Err(OpenError::NeedsMigration { folder: self.path.clone(), format }),
+        let found = self.label()?;
+        if found.format < FORMAT {
+            return Err(OpenError::NeedsMigration {
+                folder: self.path.clone(),
+                format: found.format,
+            });
         }
-    }
-
-    /// Brings the folder up to date, and returns the format that it had. If this is cut short, the
-    /// folder has one format or the other, and the call can be repeated.
-    pub fn migrate(&self, label: &Label) -> Result<u32, OpenError> {
-        let format = self.read_format(label)?;
-        // Both are made sound first, so that one can stand in while the other is replaced.
-        self.write_labels(&label.text(format))?;
-        self.write_labels(&label.text(FORMAT))?;
-        Ok(format)
+        found.check(label)?;
+        self.write_labels(&label.text(FORMAT))
     }
 
     /// Leaves both labels synced with this text. Each is written in place, because the other stands in for it meanwhile.
-    fn write_labels(&self, text: &str) -> Result<(), OpenError> {
+    pub fn write_labels(&self, text: &str) -> Result<(), OpenError> {
         let labels = [(LABEL, self.read_label(LABEL)?), (LABEL_COPY, self.read_label(LABEL_COPY)?)];
         let (current, outdated): (Vec<_>, Vec<_>) =
             labels.iter().partition(|(_, found)| found.as_deref() == checked_body(text.as_bytes()));

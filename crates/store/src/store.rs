@@ -123,19 +123,6 @@ impl Store {
         format(&folder, label, founding.writes)
     }
 
-    /// Brings a folder of an earlier release up to date, and returns the format that it had. An absent
-    /// or empty folder has none.
-    pub fn migrate(folder: &Path, label: &Label) -> Result<Option<u32>, OpenError> {
-        let host = system::linux();
-        let failed = |error| OpenError::Failed { folder: folder.into(), error };
-        // Locking it would make it.
-        if !host.exists(folder).map_err(failed)? {
-            return Ok(None);
-        }
-        let folder = Folder::lock(host, folder)?;
-        folder.is_formatted().map_err(failed)?.then(|| folder.migrate(label)).transpose()
-    }
-
     /// Returns every replica, by group. An absent or empty folder becomes a node with none.
     pub fn open(
         folder: &Path,

@@ -2,6 +2,7 @@
 
 mod archive;
 mod failed_writes;
+mod legacy;
 mod mounts;
 mod names;
 mod reads;

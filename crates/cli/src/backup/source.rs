@@ -17,7 +17,9 @@ pub struct Cluster {
 
 fn failed(error: meridian_client::Error) -> Error {
     match error {
-        meridian_client::Error::Invalid(Invalid::HistoryLost { .. }) => Error::HistoryLost,
+        meridian_client::Error::Invalid(
+            Invalid::HistoryLost { .. } | Invalid::CursorTooOld { .. },
+        ) => Error::HistoryLost,
         meridian_client::Error::Denied(_) => {
             Error::Setup(format!("{error}; a backup needs an auditor's token"))
         }

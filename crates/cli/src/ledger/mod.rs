@@ -165,7 +165,7 @@ fn explain(error: Error) -> anyhow::Error {
         Error::Invalid(Invalid::UnknownHold | Invalid::UnknownTransfer) => {
             "Nothing changed. Check its owner and id with `meridian lookup`."
         }
-        Error::Invalid(Invalid::HistoryLost { after }) => {
+        Error::Invalid(Invalid::HistoryLost { after } | Invalid::CursorTooOld { after }) => {
             &format!("Read again with --after {after}, and compare with what you have since then.")
         }
         Error::Invalid(Invalid::OtherPartition) => {

@@ -1,8 +1,9 @@
-//! `meridian upgrade status`: each node's release, and the next step.
+//! `meridian upgrade status` and `check`. Neither changes anything.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use meridian_cluster::ClusterFile;
 use meridian_fleet::{Canvass, Surveyor};
+use meridian_migration::Readiness;
 use meridian_model::{FORMAT, Format, RELEASE};
 use serde::Serialize;
 
@@ -11,8 +12,8 @@ use crate::common::table;
 
 #[derive(clap::Args)]
 #[command(after_help = "A release of the same format is installed on one node at a time. For a \
-                        new format, stop all nodes, run `meridian migrate` on each host, and \
-                        start them again.")]
+                        new format, run `meridian upgrade check`, stop all nodes, run \
+                        `meridian migrate` on each host, and start them again.")]
 pub struct Args {
     #[command(subcommand)]
     command: Command,
@@ -24,6 +25,8 @@ pub struct Args {
 enum Command {
     /// Show each node's release, and the next step.
     Status,
+    /// Ask every node whether the cluster can be stopped, migrated to this release and started again.
+    Check,
 }
 
 #[derive(Serialize)]
@@ -44,7 +47,29 @@ struct NodeReport {
     format_max: Option<Format>,
 }
 
-pub fn run(Args { command: Command::Status, common }: Args) -> Result<()> {
+pub fn run(Args { command, common }: Args) -> Result<()> {
+    match command {
+        Command::Status => status(&common),
+        Command::Check => check(&common),
+    }
+}
+
+fn check(common: &Common) -> Result<()> {
+    let readiness = meridian_migration::check(&common.load_file()?)?;
+    common.output().print(&readiness, |Readiness { obstacles, left_behind }| {
+        let later = left_behind.iter().map(|name| {
+            format!("{name} does not answer. The restart can do without it: migrate it before its next start.")
+        });
+        let ready = obstacles.is_empty().then(|| {
+            format!("Ready. Stop the cluster, install {RELEASE}, run `meridian migrate` on each host, and start it.")
+        });
+        Vec::from_iter(later.chain(obstacles.iter().cloned()).chain(ready)).join("\n")
+    })?;
+    ensure!(readiness.obstacles.is_empty(), "the cluster is not ready for a restart");
+    Ok(())
+}
+
+fn status(common: &Common) -> Result<()> {
     let nodes = survey(&Canvass::of(&common.load_file()?)?.newest)?;
     let format = nodes.iter().filter_map(|it| it.format).max();
     common.output().print(&Report { format, next_step: next_step(&nodes), nodes }, describe)
@@ -83,7 +108,10 @@ fn next_step(nodes: &[NodeReport]) -> String {
     let newest = running.chain([(FORMAT, RELEASE)]).max_by_key(|it| rank(it.0, it.1));
     let (format, release) = newest.expect("this release is among them");
     if let Some(old) = names(nodes, |it| it.format_max.is_some_and(|max| max < format)) {
-        format!("Stop {old}, install {release}, run `meridian migrate` for each, and start them.")
+        format!(
+            "The format of {old} is older than that of {release}. Run `meridian upgrade check`, stop \
+             those nodes, run `meridian migrate` for each, and start them on {release}."
+        )
     } else if let Some(old) = names(nodes, |it| it.release.as_ref().is_some_and(|it| it != release))
     {
         format!("Install {release} on {old}, one node at a time.")
@@ -113,5 +141,5 @@ fn releases_of_one_format_roll_and_another_format_takes_a_restart() {
     };
     assert_eq!(step(FORMAT, RELEASE), "No upgrade is under way.");
     assert_eq!(step(FORMAT, "0.10.0"), "Install 0.10.0 on a, one node at a time.");
-    assert!(step(FORMAT - 1, "0.4.0").starts_with("Stop b, install"));
+    assert!(step(FORMAT - 1, "0.4.0").starts_with("The format of b is older"));
 }

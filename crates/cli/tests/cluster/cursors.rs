@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use meridian_client::{Error, Period};
+use meridian_cluster::{ClusterFile, Upgrade};
 use meridian_fleet::{Goal, block_on};
 use meridian_model::{Invalid, Position, ReadAt};
 use meridian_time::Span;
@@ -142,12 +143,15 @@ fn a_cursor_of_release_0_3_0_is_refused_only_if_it_can_be_from_a_lost_history() 
     }
 }
 
+/// One from just before the write-off can look the same.
 #[test]
-#[should_panic(expected = "history that the cluster has lost")]
-fn known_bug_a_cursor_of_release_0_3_0_from_just_after_a_write_off_is_refused() {
+fn a_cursor_of_release_0_3_0_from_just_after_a_write_off_is_told_where_to_resume() {
     let mut layout = small();
     (layout.nodes, layout.shape.groups) = (5, Some(1));
-    let mut cluster = Cluster::start_with(&layout);
+    let mut cluster = Cluster::create(&layout);
+    let formats = vec![Upgrade { epoch: 0, format: 26, release: "0.3.0".into() }];
+    ClusterFile { formats, ..cluster.fleet.cluster().clone() }.save().unwrap();
+    cluster.fleet.reload().and_then(|()| cluster.fleet.up()).unwrap();
     cluster.open(2, 10);
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     let nodes = cluster.fleet.cluster().topology().placement[0].wanted.clone();
@@ -155,7 +159,11 @@ fn known_bug_a_cursor_of_release_0_3_0_from_just_after_a_write_off_is_refused() 
     cluster.fleet.kill(&survivor).unwrap();
     write_off(&mut cluster, [&one, &two], &survivor);
     let cursor = pay_for_old_cursor(&cluster, 1, 2);
-    cluster.run(&format!("journal --timeout 2m --after {cursor}")).succeeds();
+    let said =
+        cluster.run(&format!("journal --timeout 2m --after {cursor}")).fails(1, "too old to judge");
+    let after = said.split_once("--after ").unwrap().1.split_once(',').unwrap().0;
+    let rest = cluster.run(&format!("journal --timeout 2m --json --after {after}")).json();
+    assert_eq!(rest["commits"][0]["id"], "1");
 }
 
 fn pay_for_old_cursor(cluster: &Cluster, id: u128, payee: u64) -> meridian_api::Cursor {

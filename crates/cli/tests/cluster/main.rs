@@ -39,6 +39,7 @@ mod long_reads;
 mod marks;
 mod measuring;
 mod memory;
+mod migration;
 mod misleading;
 mod missed_epochs;
 mod observe;

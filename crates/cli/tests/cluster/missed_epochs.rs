@@ -99,7 +99,11 @@ impl UnaryService<GetClusterFileRequest> for HeldUp {
     fn call(&mut self, _: Request<GetClusterFileRequest>) -> Self::Future {
         let text = self.text.lock().unwrap().clone();
         self.calls.fetch_add(1, SeqCst);
-        std::future::ready(Ok(Response::new(GetClusterFileReply { text, is_behind: false })))
+        std::future::ready(Ok(Response::new(GetClusterFileReply {
+            format: meridian_model::FORMAT,
+            text,
+            is_behind: false,
+        })))
     }
 }
 

@@ -1,8 +1,9 @@
 //! Data that a release stored opens whole. `tests/released/record` makes the fixtures.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs::read_to_string;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use meridian_cluster::{ClusterFile, FILE_NAME, Restores};
@@ -12,15 +13,17 @@ use tempfile::TempDir;
 
 use crate::harness::{BINARY, Ran, eventually, meridian, nanos};
 
+pub const UNFINISHED: &str = "26-under-0.4.0";
+
 /// A local cluster that was killed under load, moved to free ports.
-struct Released {
-    fleet: Fleet,
+pub struct Released {
+    pub fleet: Fleet,
     folder: TempDir,
     _ports: Ports,
 }
 
 impl Released {
-    fn unpack(format: u32) -> Self {
+    pub fn unpack(format: impl Display) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let archive =
             format!("{}/tests/released/format-{format}.tar.xz", env!("CARGO_MANIFEST_DIR"));
@@ -41,30 +44,73 @@ impl Released {
         Self { fleet, folder, _ports: ports }
     }
 
-    fn dir(&self) -> &Path {
+    pub fn dir(&self) -> &Path {
         self.fleet.cluster().folder()
     }
 
-    fn run(&self, line: &str) -> Ran {
+    pub fn run(&self, line: &str) -> Ran {
         let mut words = line.split_whitespace();
         Ran(self.fleet.command(words.next().unwrap()).args(words).output().unwrap())
     }
 
-    fn ask(&self, line: &str) -> Value {
+    pub fn ask(&self, line: &str) -> Value {
         let Ran(output) = self.run(&format!("{line} --timeout 120s --json"));
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{line}: {output:?}"))
+    }
+
+    pub fn migrate(&self) -> Ran {
+        meridian(&format!("migrate --dir {}", self.dir().display()))
+    }
+
+    /// For a fixture that was recorded with `--archive`. Returns the store's folder.
+    pub fn use_archive(&mut self) -> PathBuf {
+        let [store, key] = ["store", "key"].map(|it| self.folder.path().join(it));
+        self.fleet.node_flags = vec![
+            format!("--archive={}", store.display()),
+            format!("--archive-key-file={}", key.display()),
+        ];
+        store
+    }
+
+    /// Each cursor that the release's feed gave leads to the events that followed it.
+    fn assert_feed_resumes(&self) {
+        let then = Vec::from_iter(self.answer("feed.jsonl").lines().map(recorded));
+        let until = nanos(&then.last().unwrap()["ts"]);
+        let events = Vec::from_iter(then.into_iter().filter(|it| it["kind"] != "complete"));
+        for at in [0, events.len() / 2, events.len() - 2] {
+            let cursor = events[at]["cursor"].as_str().unwrap();
+            let line = format!("feed --after {cursor} --until {until} --timeout 120s --json");
+            let mut rest = crate::feed::lines(self.run(&line));
+            rest.retain(|it| it["kind"] != "complete");
+            assert_includes(&rest.into(), &events[at + 1..].into());
+        }
+    }
+
+    /// It has 60 left, and this ends it.
+    fn assert_hold_is_open(&self) {
+        let capture = |id, amount| {
+            let line =
+                format!("capture --id {id} --hold 1005:500 --keep 1005:-{amount} 1002:{amount}");
+            self.ask(&line)["outcome"].clone()
+        };
+        assert_eq!([capture(502, 61), capture(503, 60)], ["declined", "confirmed"]);
+    }
+
+    /// Goes on as a new cluster, from the backup in this folder.
+    fn restore_from(&mut self, place: &Path) {
+        self.fleet.kill_all().unwrap();
+        let (dir, ports) = (self.folder.path().join("restored"), Ports::reserve(64).unwrap());
+        let flags = format!("--dir {} --shards 5 --base-port {}", dir.display(), ports.base);
+        meridian(&format!("restore --from {} {flags}", place.display())).succeeds();
+        let file = ClusterFile::load(dir.join(FILE_NAME)).unwrap();
+        self.fleet = Fleet::of(BINARY.as_ref(), file, Lifetime::Tied).on_ports(ports);
     }
 
     fn answer(&self, name: &str) -> String {
         read_to_string(self.folder.path().join("answers").join(name)).unwrap()
     }
 
-    /// Starts the cluster, and asks all that the release was asked.
-    fn assert_whole(&mut self) {
-        self.fleet.reload().unwrap();
-        self.fleet.up().unwrap();
-        self.fleet.wait_for(Goal::Whole).unwrap();
-
+    fn assert_first_outcomes_and_balances(&self) {
         let (transfers, outcomes) = (self.answer("transfers"), self.answer("outcomes"));
         assert_eq!(outcomes.lines().count(), 12);
         for (transfer, outcome) in transfers.lines().zip(outcomes.lines()) {
@@ -77,6 +123,16 @@ impl Released {
             assert_eq!(balances(&then).len(), 507);
             assert_eq!(balances(&now), balances(&then));
         }
+    }
+
+    /// Starts the cluster, and asks all that the release was asked.
+    pub fn assert_whole(&mut self) {
+        self.fleet.reload().unwrap();
+        self.fleet.up().unwrap();
+        self.fleet.wait_for(Goal::Whole).unwrap();
+
+        self.assert_first_outcomes_and_balances();
+        let outcomes = self.answer("outcomes");
         for (name, command) in [("journal.json", "journal"), ("statement.json", "statement 1003")] {
             let then = recorded(&self.answer(name));
             assert_includes(&self.ask(&format!("{command} --until {}", nanos(&then["ts"]))), &then);
@@ -156,23 +212,18 @@ fn folders_of_format_24_open_whole_after_each_host_has_migrated_its_own() {
 #[test]
 fn a_migrated_cluster_that_is_backed_up_and_restored_gives_the_release_s_answers() {
     let mut old = Released::unpack(24);
-    meridian(&format!("migrate --dir {}", old.dir().display())).succeeds();
+    old.migrate().succeeds();
     old.fleet.reload().and_then(|()| old.fleet.up()).unwrap();
-    let [place, dir] = ["backup", "restored"].map(|it| old.folder.path().join(it));
+    let place = old.folder.path().join("backup");
     old.run(&format!("backup --to {}", place.display())).succeeds();
-    old.fleet.kill_all().unwrap();
-    let ports = Ports::reserve(64).unwrap();
-    let flags = format!("--dir {} --shards 5 --base-port {}", dir.display(), ports.base);
-    meridian(&format!("restore --from {} {flags}", place.display())).succeeds();
-    let file = ClusterFile::load(dir.join(FILE_NAME)).unwrap();
-    old.fleet = Fleet::of(BINARY.as_ref(), file, Lifetime::Tied).on_ports(ports);
+    old.restore_from(&place);
     old.assert_whole();
 }
 
 #[test]
 fn a_migrated_cluster_gives_the_release_s_answers_from_the_archive() {
     let mut released = Released::unpack(24);
-    meridian(&format!("migrate --dir {}", released.dir().display())).succeeds();
+    released.migrate().succeeds();
     let books =
         ["node0", "node3", "node4"].map(|it| released.fleet.data_dir(it).unwrap().join("books"));
     let files = books.iter().flat_map(|it| std::fs::read_dir(it).unwrap());
@@ -192,18 +243,50 @@ fn a_migrated_cluster_gives_the_release_s_answers_from_the_archive() {
     assert!(store.exists());
 }
 
+#[test]
+fn a_cluster_of_format_27_opens_whole_with_its_archive_and_its_cursors_resume() {
+    let mut released = Released::unpack(27);
+    released.use_archive();
+    released.run("node --name node0").fails(1, "meridian migrate");
+    assert!(released.migrate().succeeds().contains("had format 27"));
+    released.assert_whole();
+    released.assert_feed_resumes();
+    released.assert_hold_is_open();
+}
+
+/// Release 0.3.0 founded it, and release 0.4.0 ran it in that one's format.
+#[test]
+fn a_cluster_that_was_left_in_format_26_opens_whole_and_takes_what_that_lacked() {
+    let mut released = Released::unpack(UNFINISHED);
+    assert!(released.migrate().succeeds().contains("had format 26"));
+    released.assert_whole();
+    released.assert_feed_resumes();
+    released.assert_hold_is_open();
+    released.run("token add shop --role payer --debits 1 --owners 2").succeeds();
+    assert!(read_to_string(&released.fleet.cluster().path).unwrap().contains("#signed"));
+}
+
+#[test]
+fn the_backups_of_release_0_4_0_restore_its_answers() {
+    for format in ["27", UNFINISHED] {
+        let mut released = Released::unpack(format);
+        let place = released.folder.path().join("backup");
+        meridian(&format!("backup verify --from {}", place.display())).succeeds();
+        released.restore_from(&place);
+        released.fleet.up().unwrap();
+        released.assert_first_outcomes_and_balances();
+        released.assert_hold_is_open();
+    }
+}
+
 /// Its replicas were copied from one another, and so name the same objects.
 #[test]
 fn a_cluster_of_format_26_opens_whole_with_its_archive_and_each_replica_gets_its_own_objects() {
     let mut released = Released::unpack(26);
-    let [store, key] = ["store", "key"].map(|it| released.folder.path().join(it));
-    released.fleet.node_flags = vec![
-        format!("--archive={}", store.display()),
-        format!("--archive-key-file={}", key.display()),
-    ];
+    let store = released.use_archive();
     let shared = crate::archive::objects(&store);
     assert!(!shared.is_empty());
-    meridian(&format!("migrate --dir {}", released.dir().display())).succeeds();
+    released.migrate().succeeds();
     released.assert_whole();
     released.fleet.kill_all().unwrap();
     shared.iter().for_each(|object| std::fs::remove_file(object).unwrap());

@@ -295,7 +295,11 @@ impl pb::admin_server::Admin for Admin {
         let text = is_news.then(|| ours.to_text()).transpose();
         let text = text.map_err(|error| Status::internal(error.to_string()))?;
         generation::check();
-        Ok(Response::new(pb::GetClusterFileReply { text, is_behind: ours.epoch < theirs.epoch }))
+        Ok(Response::new(pb::GetClusterFileReply {
+            text,
+            is_behind: ours.epoch < theirs.epoch,
+            format: meridian_model::FORMAT,
+        }))
     }
 
     async fn offer_cluster_file(

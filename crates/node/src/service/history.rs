@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Cursor, status_of};
 use meridian_model::feed::{History, LOSSES_ACROSS, Loss, Partition};
-use meridian_model::{GroupId, Position, Reply, Request, Rows, Scan};
+use meridian_model::{GroupId, Invalid, Position, Reply, Request, Rows, Scan};
 use meridian_time::Timestamp;
 use tonic::Status;
 
@@ -47,7 +47,12 @@ impl LongRead {
     async fn check_bare_position(&self, losses: &[Loss], at: Timestamp) -> Result<(), Status> {
         let groups = losses.iter().filter(|it| it.after < at).map(|it| it.group).collect();
         let across = self.losses(groups, at, LOSSES_ACROSS).await?;
-        History::default().check(&across, Position::end_of(at)).map_err(status_of)
+        match History::default().check(&across, Position::end_of(at)) {
+            Err(Invalid::HistoryLost { after }) if self.has_old_cursors => {
+                Err(status_of(Invalid::CursorTooOld { after }))
+            }
+            checked => checked.map_err(status_of),
+        }
     }
 
     pub async fn check_no_new_loss(

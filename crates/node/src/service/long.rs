@@ -213,6 +213,7 @@ pub struct LongReads {
     pub pages_at_once: usize,
     pub cursors: Cursors,
     has_archive: bool,
+    has_old_cursors: bool,
     /// Indexed by role.
     readers: [Readers; Role::MAIN.len()],
     /// Merging a journal takes milliseconds at a time, so it is kept off the payers' threads.
@@ -237,6 +238,7 @@ impl LongReads {
             pages_at_once,
             cursors: Cursors::of_cluster(&cluster.id),
             has_archive,
+            has_old_cursors: cluster.is_from_before_format_27(),
             readers,
             thread,
         }
@@ -297,6 +299,7 @@ impl LongReads {
             nodes: self.nodes,
             pages_at_once: self.pages_at_once,
             thread: self.thread.clone(),
+            has_old_cursors: self.has_old_cursors,
             page_size: self.has_archive.then(PageSize::new),
         })
     }
@@ -314,6 +317,8 @@ pub struct LongRead {
     reader: Option<Arc<Reader>>,
     thread: Handle,
     page_size: Option<PageSize>,
+    /// A cursor that is only a position may then be from above a loss.
+    pub has_old_cursors: bool,
 }
 
 impl LongRead {

@@ -160,6 +160,14 @@ impl LogFiles {
         }
     }
 
+    /// Whether a start would notice that the newest file is gone.
+    pub fn notes_its_newest(host: &Arc<dyn Host>, folder: &Path) -> io::Result<bool> {
+        match Files::new(host, folder).noted_newest() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            noted => Ok(noted?.is_some()),
+        }
+    }
+
     pub fn format(
         host: &Arc<dyn Host>,
         folder: &Path,

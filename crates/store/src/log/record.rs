@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::files::{FileName, FileNumber};
 use crate::codec::{Input, put_unsigned};
 use crate::failure::{damaged, ensure};
+use crate::legacy;
 
 pub const HEADER_BYTES: usize = 16;
 pub const ALIGNMENT: usize = 8;
@@ -29,13 +30,10 @@ const FOLLOWS: u8 = 1;
 const OLDEST: u8 = 2;
 const APPENDED: u8 = 3;
 const CARRIED: u8 = 4;
-const STATE: u8 = 5;
 const COMPACT: u8 = 6;
 const CLEAR: u8 = 7;
 const MANIFEST: u8 = 8;
-
-/// In place of the last term that a replica has led. Nobody leads the founding term.
-const REFILLING: u64 = 1;
+const STATE: u8 = 9;
 
 #[derive(Debug, PartialEq)]
 pub enum Record<'a> {
@@ -126,9 +124,9 @@ impl Frame {
         let ReplicaState {
             replica, term, vote, commit, led, ref incarnations, rejoined_in, ..
         } = *state;
-        let led = if state.is_refilling { REFILLING } else { led };
         self.put(STATE, [group.into(), replica, term, vote, commit, led, rejoined_in.into()]);
         borsh::to_writer(&mut self.0, incarnations).expect("it encodes");
+        self.0.push(state.is_refilling.into());
     }
 
     pub fn compact(&mut self, group: GroupId, first: u64) {
@@ -248,14 +246,13 @@ fn record<'a>(kind: u8, input: &mut Input<'a>, frame_bytes: usize) -> io::Result
     Ok(match kind {
         FOLLOWS => Record::Follows(first),
         OLDEST => Record::Oldest(first),
-        STATE => {
+        STATE | legacy::STATE => {
             let (replica, term) = (input.unsigned()?, input.unsigned()?);
             let (vote, commit) = (input.unsigned()?, input.unsigned()?);
             let (led, rejoined_in) = (input.unsigned()?, narrow(input.unsigned()?)?);
             let incarnations = borsh::BorshDeserialize::deserialize(&mut input.0)
                 .map_err(|_| damaged("a replica's state is cut short"))?;
-            let is_refilling = led == REFILLING;
-            let led = if is_refilling { 0 } else { led };
+            let is_refilling = kind == STATE && input.bytes(1)? != [0];
             let state = ReplicaState {
                 replica,
                 term,
@@ -266,7 +263,7 @@ fn record<'a>(kind: u8, input: &mut Input<'a>, frame_bytes: usize) -> io::Result
                 rejoined_in,
                 is_refilling,
             };
-            Record::State(first, state)
+            Record::State(first, if kind == STATE { state } else { legacy::replica_state(state) })
         }
         COMPACT => Record::Compact(first, input.unsigned()?),
         CLEAR => Record::Clear(first),

@@ -53,4 +53,12 @@ impl RunArchive {
         self.runs[number] = Run::new(file, summary, sums.seed, &self.folder).unwrap().into();
         self.stubs().for_each(|it| it.0.note_uploaded());
     }
+
+    /// The first run's file, and its bytes as release 0.3.0 would have written them.
+    pub fn first_run_unbound(&self) -> (std::path::PathBuf, Vec<u8>) {
+        let Run { file, filter, .. } = &*self.runs[0];
+        let mut bytes = std::fs::read(&file.path).unwrap();
+        filter.unbind(&mut bytes);
+        (file.path.clone(), bytes)
+    }
 }

@@ -5,7 +5,7 @@
 //! a stream. What is kept of it in memory is a sieve (`sieve.rs`).
 //!
 //! Each book hashes with its own key, so another book's filter of the same history is wrong for this one.
-//! A line is *bound* if its check word covers that key, as from format 27. An unbound line is never
+//! A line is *bound* if its check word covers that key. One from before format 27 is not, and is never
 //! believed by itself: the run's table of identities, for which the manifest vouches, must bear it out.
 
 use std::io;
@@ -137,6 +137,17 @@ impl Filter {
         ensure(are_bound || all_hold(self.origin.history), "a filter fails its checksum")
             .in_file(&source.file.path)?;
         Ok(are_bound)
+    }
+
+    /// Gives the bytes of its file the check words of format 26.
+    #[cfg(test)]
+    pub fn unbind(self, file: &mut [u8]) {
+        let lines = file[self.offset as usize..].chunks_exact_mut(LINE_BYTES as usize);
+        for (number, bytes) in (0..self.lines).zip(lines) {
+            let word =
+                check_word(&bytemuck::pod_read_unaligned(bytes), number, self.origin.history);
+            bytes[LINE_BYTES as usize - 8..].copy_from_slice(&word.to_le_bytes());
+        }
     }
 
     pub fn may_hold(self, source: Source, hash: u64) -> io::Result<bool> {
