@@ -11,6 +11,7 @@ mod file;
 mod fixed;
 mod history;
 mod layout;
+mod legacy;
 mod legacy_time;
 mod lookup;
 mod newest;

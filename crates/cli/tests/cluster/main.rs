@@ -40,6 +40,7 @@ mod marks;
 mod masters;
 mod measuring;
 mod memory;
+mod migration;
 mod misleading;
 mod missed_epochs;
 mod node_masters;

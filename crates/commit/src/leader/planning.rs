@@ -17,6 +17,7 @@ use meridian_model::{
 };
 use meridian_money::{Original, Planned};
 use meridian_protocol::ports::Book;
+use meridian_protocol::wide_draws::Work;
 use meridian_protocol::wire::{
     Answer, AttemptId, LedgerMessage, PlanAnswer, PlanRequest, Prepare, TokenTag,
 };
@@ -127,8 +128,9 @@ impl<B: Book> Leader<'_, B> {
                 let mut planned = self.ask_for_plan(original, stamp, request, currency, token)?;
                 self.free_stranded(&mut planned).or(Err(LookupError::NotYet))?;
                 let by = (Draw::Own(request.identity), request.identity);
+                let ends_hold = request.ends_hold();
                 if let (Some(operation), None) = (&planned.transfer.operation, planned.decline)
-                    && !self.admits_hold_change(by, Some(original), &operation.plan)
+                    && !self.admits_hold_change(by, Some(original), (&operation.plan, ends_hold))
                 {
                     return Err(LookupError::NotYet);
                 }
@@ -208,12 +210,14 @@ impl<B: Book> Leader<'_, B> {
         }
         let found = found.map(|it| self.with_reserved(it)).transpose()?;
         let planned = plan(found.as_ref());
-        let legs = planned.as_ref().map_or(0, |it| it.transfer.legs.len());
         let draw = planned.as_ref().ok().filter(|it| it.decline.is_none());
-        let noting = draw.map_or(0, |it| self.groups_that_note(&it.transfer));
-        let wide_draws = &mut self.lane.turn.wide_draws;
-        let is_within = wide_draws.takes_notes(token, original.owner, [legs, noting], lanes, now);
-        wide_draws.charge(token, original.owner, [asked, read, legs], lanes, now);
+        let work = Work {
+            asked,
+            read,
+            planned: planned.as_ref().map_or(0, |it| it.transfer.legs.len()),
+            notes: draw.map_or(0, |it| self.groups_that_note(&it.transfer)),
+        };
+        let is_within = self.lane.turn.wide_draws.takes(token, original.owner, work, lanes, now);
         if is_within { planned } else { Err(over_limit) }
     }
 
@@ -237,6 +241,7 @@ impl<B: Book> Leader<'_, B> {
             Some((_, timestamp)) if timestamp >= stamp => {
                 Err(LookupError::Invalid(Invalid::FutureTimestamp { timestamp }))
             }
+            Some((_, timestamp)) if self.may_lack_old_draws(timestamp) => Err(LookupError::NotYet),
             Some((found, timestamp)) => {
                 Ok(Some((found, Position { timestamp, identity: original })))
             }
@@ -248,7 +253,7 @@ impl<B: Book> Leader<'_, B> {
         &self,
         (mut found, placed): (Original, Position),
     ) -> Result<Original, LookupError> {
-        self.ledger.read_reserved(&mut found, placed).or(Err(LookupError::NotYet))?;
+        self.ledger.read_reserved(&mut found, placed.identity).or(Err(LookupError::NotYet))?;
         let reported = self.leadership.reservations.reported(placed.identity);
         found.reserved.extend(reported.into_iter().flatten());
         Ok(found)
@@ -356,7 +361,7 @@ impl<B: Book> Leader<'_, B> {
             && self.admits_hold_change(
                 (Draw::Remote(attempt), prepare.identity),
                 original,
-                &plan.own,
+                (&plan.own, plan.ends_hold),
             )
     }
 

@@ -1,82 +1,11 @@
 //! A write-off takes a hold, or a draw on one, from one of the groups that share it.
 
 use meridian_model::*;
-use meridian_sim::{CallId, Fault, Options, Safeguard, Shape, Violation, Weather};
-use meridian_time::Timestamp;
+use meridian_sim::{Fault, Options, Shape, Weather};
 
 use crate::operations::{capture, hold, pay, refund};
+use crate::shop::{PAYERS, SHOPS, Shop};
 use crate::story::{Ending, MOMENT, SECOND, Story};
-
-/// The shop, in the first group, owns the holds. The payer, in the second, is opened with 1,000.
-struct Shop {
-    story: Story,
-    shop: WalletId,
-    payer: WalletId,
-}
-
-const SHOPS: usize = 0;
-const PAYERS: usize = 1;
-
-impl Shop {
-    fn open(mut story: Story) -> Self {
-        let ([shop], [payer]) = (story.open(0, [0]), story.open(1, [1_000]));
-        Self { story, shop, payer }
-    }
-
-    fn legs(&self, amount: i64) -> [(WalletId, i64); 2] {
-        [(self.payer, -amount), (self.shop, amount)]
-    }
-
-    #[track_caller]
-    fn confirms(&mut self, kind: Kind) -> CallId {
-        let call = self.story.apply(self.shop, kind);
-        assert_eq!(self.story.verdict(call), Verdict::Confirmed);
-        call
-    }
-
-    fn hold(&mut self, amount: i64) -> Identity {
-        let call = self.confirms(hold(&self.legs(amount), SECOND * 10_000));
-        self.story.identity(call)
-    }
-
-    /// One of the group's replicas is down while this happens. The other two are then stopped.
-    fn miss<T>(&mut self, group: usize, what: impl Fn(&mut Self) -> T) -> Result<T, Violation> {
-        let [first, second, survivor] = self.story.nodes(group);
-        self.story.wait(SECOND)?;
-        self.story.stop(&[survivor]);
-        let done = what(self);
-        self.story.wait(SECOND)?;
-        self.story.stop(&[first, second]);
-        Ok(done)
-    }
-
-    /// The group's write-off takes what happens here.
-    fn lose<T>(&mut self, group: usize, what: impl Fn(&mut Self) -> T) -> Result<T, Violation> {
-        let done = self.miss(group, what)?;
-        self.story.write_off(&self.story.nodes(group)[..2])?;
-        Ok(done)
-    }
-
-    #[track_caller]
-    fn reason(&mut self, owner: WalletId, kind: Kind) -> Option<Reason> {
-        let call = self.story.apply(owner, kind);
-        match self.story.reply(call) {
-            Reply::Transfer(outcome) => outcome.reason,
-            other => panic!("no outcome, but {other:?}"),
-        }
-    }
-
-    fn posted_and_held(&mut self) -> (i64, i64) {
-        self.posted_and_held_at(self.story.world.now())
-    }
-
-    fn posted_and_held_at(&mut self, at: Timestamp) -> (i64, i64) {
-        let wallets = [self.payer].into_iter().collect();
-        let call = self.story.ask(2, Request::Wallets { wallets, at });
-        let Reply::Wallets(states) = self.story.reply(call) else { panic!() };
-        (states[0].posted, states[0].held)
-    }
-}
 
 #[test]
 fn a_lost_capture_without_legs_is_not_posted_again_in_a_group_that_was_silent() -> Ending {
@@ -189,112 +118,6 @@ fn a_held_wallet_whose_group_has_lost_a_void_can_void_the_hold_again() -> Ending
     it.lose(PAYERS, |it| it.confirms(Kind::Void { hold }))?;
     assert_eq!(it.reason(it.payer, Kind::Void { hold }), None);
     assert_eq!(it.posted_and_held(), (1_000, 0));
-    Ok(())
-}
-
-/// Its groups release holds as 0.3.0 did.
-fn shop_of_an_old_release() -> Result<Shop, Violation> {
-    let without = Some(Safeguard::Engine(meridian_engine::Safeguard::Reservations));
-    let shape = Shape { nodes: 9, groups: 3, ..Shape::default() };
-    Story::begin_in(shape, 1, Options { without, ..Options::default() }).map(Shop::open)
-}
-
-#[test]
-fn a_lost_hold_that_an_old_release_voided_cancels_none_with_its_expiry() {
-    let mut it = shop_of_an_old_release().unwrap();
-    let mut placed = hold(&it.legs(1_000), SECOND);
-    let Kind::Hold { expiry, .. } = &mut placed else { panic!() };
-    *expiry = Expiry::At(it.story.world.now() + SECOND * 1_000);
-    let lost = it.lose(PAYERS, |it| it.confirms(placed.clone())).unwrap();
-    it.confirms(Kind::Void { hold: it.story.identity(lost) });
-    it.story.stop(&it.story.nodes(PAYERS));
-    it.story.start_all(&[]);
-    it.story.wait(SECOND * 15).unwrap();
-    it.story.wait(SECOND * 5).unwrap();
-    it.confirms(placed);
-    assert!(!it.story.pays(&it.legs(1)), "held money is spent");
-}
-
-#[test]
-fn a_lost_hold_that_an_old_release_voided_cancels_no_earlier_one_with_its_expiry() -> Ending {
-    let mut it = shop_of_an_old_release()?;
-    let at = Expiry::At(it.story.world.now() + SECOND * 1_000);
-    let [earlier, later] = [600, 400].map(|amount| {
-        let mut placed = hold(&it.legs(amount), SECOND);
-        let Kind::Hold { expiry, .. } = &mut placed else { panic!() };
-        *expiry = at;
-        placed
-    });
-    it.confirms(earlier);
-    let lost = it.lose(PAYERS, |it| it.confirms(later.clone()))?;
-    it.confirms(Kind::Void { hold: it.story.identity(lost) });
-    for _ in 0..2 {
-        assert!(!it.story.pays(&it.legs(401)), "held money is spent");
-        assert_eq!(it.posted_and_held(), (1_000, 600));
-        it.story.wait(SECOND * 60)?;
-        it.story.stop(&it.story.nodes(PAYERS));
-        it.story.start_all(&[]);
-        it.story.wait(SECOND * 15)?;
-    }
-    assert!(it.story.pays(&it.legs(400)));
-    Ok(())
-}
-
-/// The payer's group has lost nothing, so it does not count its holds apart.
-#[test]
-#[should_panic(expected = "held money is spent")]
-fn known_bug_an_old_releases_second_void_cancels_a_hold_with_its_expiry() {
-    let mut it = shop_of_an_old_release().unwrap();
-    let mut placed = hold(&it.legs(500), SECOND);
-    let Kind::Hold { expiry, .. } = &mut placed else { panic!() };
-    *expiry = Expiry::At(it.story.world.now() + SECOND * 1_000);
-    let [first, _] = [placed.clone(), placed].map(|placed| it.confirms(placed));
-    let hold = it.story.identity(first);
-    it.lose(SHOPS, |it| it.confirms(Kind::Void { hold })).unwrap();
-    it.confirms(Kind::Void { hold });
-    assert!(!it.story.pays(&it.legs(501)), "held money is spent");
-}
-
-#[test]
-#[should_panic(expected = "too little is shown as held")]
-fn known_bug_a_lost_hold_that_an_old_release_voided_lowers_the_past_if_it_expires_before_the_upgrade()
- {
-    let mut it = shop_of_an_old_release().unwrap();
-    let lost = it.lose(PAYERS, |it| it.confirms(hold(&it.legs(800), SECOND * 60))).unwrap();
-    it.confirms(Kind::Void { hold: it.story.identity(lost) });
-    it.hold(900);
-    let at = it.story.world.now();
-    it.story.wait(SECOND * 60).unwrap();
-    it.hold(1);
-    // Every replica has then applied that hold, and forgotten the expired one.
-    it.story.wait(SECOND).unwrap();
-    assert_eq!(it.posted_and_held_at(at), (1_000, 900), "too little is shown as held");
-}
-
-#[test]
-fn a_lost_hold_that_an_old_release_voided_does_not_lower_what_is_shown_as_held() -> Ending {
-    let mut it = shop_of_an_old_release()?;
-    it.hold(200);
-    let lost = it.lose(PAYERS, |it| it.confirms(hold(&it.legs(800), SECOND * 60)))?;
-    let mut past = vec![(it.story.world.now(), 200)];
-    it.confirms(Kind::Void { hold: it.story.identity(lost) });
-    it.hold(700);
-    assert_eq!(it.posted_and_held(), (1_000, 900), "too little is shown as held");
-    past.push((it.story.world.now(), 900));
-
-    // Those snapshots stay the same once the lost hold has expired, and has left every replica's memory.
-    it.story.stop(&it.story.nodes(PAYERS));
-    it.story.start_all(&[]);
-    it.story.wait(SECOND * 15).unwrap();
-    it.story.wait(SECOND * 60)?;
-    it.hold(1);
-    it.story.stop(&it.story.nodes(PAYERS));
-    it.story.start_all(&[]);
-    it.story.wait(SECOND * 15)?;
-    past.push((it.story.world.now(), 901));
-    for (at, held) in past {
-        assert_eq!(it.posted_and_held_at(at), (1_000, held));
-    }
     Ok(())
 }
 
@@ -541,5 +364,17 @@ fn a_hold_that_has_lost_only_its_payees_empty_leg_stays_confirmed() -> Ending {
     assert_eq!(it.story.repeat(placed), it.story.reply(placed));
     it.confirms(capture(it.story.identity(placed), &it.legs(600), false));
     assert_eq!(it.story.balances(&[it.shop, it.payer]), [600, 400]);
+    Ok(())
+}
+
+/// Neither group has posted both.
+#[test]
+fn captures_that_each_of_two_groups_has_lost_all_count() -> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
+    let hold = it.hold(1_000);
+    it.lose(SHOPS, |it| it.confirms(capture(hold, &it.legs(300), true)))?;
+    it.lose(PAYERS, |it| it.confirms(capture(hold, &it.legs(400), true)))?;
+    let tries = [301, 300].map(|amount| it.reason(it.shop, capture(hold, &it.legs(amount), true)));
+    assert_eq!(tries, [Some(Reason::Exceeded), None]);
     Ok(())
 }
