@@ -59,7 +59,11 @@ fn faulty_files(survey: &Survey) -> Result<Vec<String>> {
     let (mut faults, mut origins) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for ((_, node), text) in up.iter().zip(texts) {
         let name = &*node.name;
-        match text.ok().flatten().map(|it| ClusterFile::parse(&it, &cluster.path)) {
+        match text.ok().flatten().map(|it| {
+            Ok::<_, meridian_cluster::Error>(
+                ClusterFile::parse(&it, &cluster.path)?.with_new_time_settings()?.0,
+            )
+        }) {
             Some(Ok(theirs)) => origins.entry(origin(&theirs)).or_default().push(name),
             Some(Err(error)) => {
                 faults.push(format!("{RELEASE} cannot use the cluster file of {name}: {error}."));

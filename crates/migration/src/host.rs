@@ -9,6 +9,7 @@ use meridian_client::Courier;
 use meridian_cluster::{ClusterFile, LocalLayout};
 use meridian_fleet::block_on;
 use meridian_model::{FORMAT, Format, NodeId};
+use meridian_node::PastFile;
 use meridian_store::{Label, OpenError, StoppedFolder};
 use serde::Serialize;
 
@@ -24,12 +25,14 @@ pub struct Migrated {
 }
 
 /// Migrates the data of these processes, which are of this host. Nothing changes unless all their
-/// folders are unused, readable and the cluster's own. Returns what the nodes among them had.
-pub fn migrate(cluster: &ClusterFile, names: &[&str]) -> Result<Vec<Migrated>> {
+/// folders are unused, readable and the cluster's own. Returns what the nodes among them had, and notes for the operator.
+pub fn migrate(cluster: &ClusterFile, names: &[&str]) -> Result<(Vec<Migrated>, Vec<String>)> {
     let cluster = &cluster.caught_up_on_this_host();
     cluster.check_release()?;
+    cluster.with_new_time_settings()?;
     let mut folders = Vec::new();
-    for name in names.iter().filter(|it| cluster.master(it).is_err()) {
+    for name in names.iter().filter(|it| cluster.listed_time_servers().all(|server| server != **it))
+    {
         let (id, node) = cluster.node(name)?;
         let data_dir = cluster.locate(&node.data_dir);
         folders.push((id, &node.name, open(cluster, id, &data_dir)?, data_dir));
@@ -38,6 +41,10 @@ pub fn migrate(cluster: &ClusterFile, names: &[&str]) -> Result<Vec<Migrated>> {
         check_stopped(cluster, *me)?;
     }
 
+    // Before the labels, after which a repeated migration would no longer look at these times.
+    let old = folders.iter().filter(|it| it.2.as_ref().is_some_and(is_old));
+    let used = old.map(|it| PastFile::new(&it.3, &cluster.id).read().time).max();
+    let (_, notes) = cluster.migrate_time(used.unwrap_or_default())?;
     if cluster.is_local() {
         cluster.state_restores(LocalLayout::RESTORES)?;
     }
@@ -52,7 +59,7 @@ pub fn migrate(cluster: &ClusterFile, names: &[&str]) -> Result<Vec<Migrated>> {
         }
         Ok(Migrated { name: name.clone(), data_dir, was })
     };
-    folders.into_iter().map(migrate).collect()
+    Ok((folders.into_iter().map(migrate).collect::<Result<_>>()?, notes))
 }
 
 fn is_old(folder: &StoppedFolder) -> bool {

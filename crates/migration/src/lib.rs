@@ -9,7 +9,7 @@
 //! | old data | decoder |
 //! |---|---|
 //! | Labels, the replicas' states, runs' summaries, filters and stubs | `store/src/legacy` |
-//! | Cluster files, and what their signatures cover | `cluster/src/legacy.rs` |
+//! | Cluster files, and what their signatures cover | `cluster/src/legacy.rs` and `legacy_time.rs` |
 //! | Records of a group's log, and checkpoints | The same as for new ones, since kinds and parts are only appended |
 //! | Cursors that are only a position | `node/src/service/history.rs` |
 //! | Backups | `backup`, by the version in each object's seal |

@@ -65,6 +65,7 @@ pub use meridian_engine::relay::DIRECT_PEERS_MAX;
 pub use meridian_store::{EXIT_DISK_FAILED, OpenError};
 pub use newest_file::{caught_up, take_file};
 pub use observe::resident_bytes;
+pub use past::PastFile;
 pub use restore::{Founders, GroupBuilder};
 pub use service::thread_serves_callers;
 pub use start::{create, run};

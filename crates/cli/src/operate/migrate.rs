@@ -38,7 +38,7 @@ struct Report {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let nodes = match (&args.dir, &args.cluster, &args.name) {
+    let (nodes, notes) = match (&args.dir, &args.cluster, &args.name) {
         (Some(folder), ..) => {
             let cluster = ClusterFile::load(folder.join(FILE_NAME))?;
             migrate_local_cluster(&cluster, folder)?
@@ -49,12 +49,16 @@ pub fn run(args: Args) -> Result<()> {
         }
         _ => bail!(Usage("give --dir, or else --cluster and --name".to_owned())),
     };
+    notes.iter().for_each(|note| eprintln!("{note}"));
     args.output.print(&Report { format: FORMAT, nodes }, |report| {
         report.nodes.iter().map(describe).collect::<Vec<_>>().join("\n")
     })
 }
 
-fn migrate_local_cluster(cluster: &ClusterFile, folder: &Path) -> Result<Vec<Migrated>> {
+fn migrate_local_cluster(
+    cluster: &ClusterFile,
+    folder: &Path,
+) -> Result<(Vec<Migrated>, Vec<String>)> {
     let folder = folder.display();
     let advice = "run `meridian migrate --cluster FILE --name NODE` on each node's host";
     ensure!(cluster.is_local(), Usage(format!("{folder} is for other hosts; {advice}")));

@@ -244,6 +244,32 @@ fn a_migrated_cluster_gives_the_release_s_answers_from_the_archive() {
 }
 
 #[test]
+fn every_released_format_goes_on_above_its_time_although_the_sources_are_a_day_behind_that() {
+    for format in [24, 26, 27] {
+        let mut released = Released::unpack(format);
+        if format > 24 {
+            released.use_archive();
+        }
+        released.run("master --name master0").fails(2, "meridian migrate");
+        released.migrate().succeeds();
+        let then = nanos(&recorded(&released.answer("audit-3.json"))["ts"]);
+        let behind_ms =
+            (meridian_timekeeper::system_time().as_nanos() - then) / 1_000_000 + 86_400_000;
+        let Some(servers) = crate::chrony::Chronyds::start(released.dir(), 1, -behind_ms) else {
+            return;
+        };
+        let mut file = ClusterFile::load(&released.fleet.cluster().path).unwrap();
+        crate::sources::follow(&mut file, &servers);
+        file.save().unwrap();
+        released.assert_whole();
+        assert!(nanos(&released.ask("now")["earliest"]) > then);
+        assert!(
+            released.run("status --wait serving").succeeds().contains("ahead of the time sources")
+        );
+    }
+}
+
+#[test]
 fn a_cluster_of_format_27_opens_whole_with_its_archive_and_its_cursors_resume() {
     let mut released = Released::unpack(27);
     released.use_archive();

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use meridian_cluster::{Address, LocalLayout, Source};
+use meridian_cluster::{Address, ClusterFile, LocalLayout, Source};
 use meridian_fleet::Ports;
 use meridian_time::{Span, Timestamp};
 
@@ -20,14 +20,16 @@ fn serving(cluster: &Cluster) -> usize {
 }
 
 /// Has each master follow one of the servers.
+pub fn follow(file: &mut ClusterFile, servers: &Chronyds) {
+    for (master, server) in file.masters.iter_mut().zip(&servers.addresses) {
+        master.source = Some(Source::Ntp(server.clone()));
+    }
+    assert!(file.validate().unwrap_err().to_string().contains("remove the references"));
+    file.references.clear();
+}
+
 pub fn switch_to(cluster: &mut Cluster, servers: &Chronyds) {
-    edit(cluster, |file| {
-        for (master, server) in file.masters.iter_mut().zip(&servers.addresses) {
-            master.source = Some(Source::Ntp(server.clone()));
-        }
-        assert!(file.validate().unwrap_err().to_string().contains("remove the references"));
-        file.references.clear();
-    });
+    edit(cluster, |file| follow(file, servers));
 }
 
 /// The servers keep this host's system time.

@@ -11,8 +11,10 @@ use meridian_client::{Client, Options};
 use meridian_cluster::{Change, ClusterFile, FILE_NAME, LOOPBACK};
 use meridian_fleet::{Fleet, Goal, Lifetime, Load, Ports, Traffic, Workload, block_on, spawn};
 use meridian_model::{Outcome, RELEASE, Transfer, Verdict};
+use meridian_time::Span;
 
 use crate::harness::{BINARY, Cluster, Ran, eventually, meridian, transfer};
+use crate::masters::tells_a_time_above;
 use crate::migration::assert_digests_agree;
 
 const PAUSE_MAX: Duration = Duration::from_secs(30);
@@ -188,6 +190,57 @@ fn a_node_that_was_down_migrates_later_to_the_same_digests() {
     outcomes.extend(hosts.pay(61..=90));
     hosts.bring_back("node2");
     assert_kept(&hosts.cluster, &outcomes);
+}
+
+/// Has the references of 0.4.0 make a cold start above a ceiling that is so much higher.
+fn move_references_ahead(file: &ClusterFile, nanos: i64) {
+    for reference in &file.references {
+        let path = file.locate(reference.state_file.as_ref().unwrap());
+        let text = std::fs::read_to_string(&path).unwrap();
+        let saved: serde_json::Value = serde_json::from_str(&text).unwrap();
+        let ceiling = saved["state"]["ceiling"].as_i64().unwrap();
+        let text = text.replace(
+            &format!("\"ceiling\":{ceiling}"),
+            &format!("\"ceiling\":{}", ceiling + nanos),
+        );
+        let state = text.split_once("\"state\":").unwrap().1.strip_suffix('}').unwrap();
+        let hash =
+            meridian_cluster::hash_of(format!("[{},{state}]", saved["oscillator"]).as_bytes());
+        let checksum = u64::from_be_bytes(*hash.first_chunk().unwrap());
+        let text = text.replace(&saved["checksum"].to_string(), &checksum.to_string());
+        std::fs::write(path, text.replace(saved["boot"].as_str().unwrap(), "an earlier one"))
+            .unwrap();
+    }
+}
+
+/// The last thing that the old release tells is in no log.
+#[test]
+#[ignore = "it needs the previous release: run .ci/upgrade"]
+fn time_never_goes_back_across_the_upgrade_and_keeps_an_offset_only_if_it_was_ahead() {
+    const DAY_S: u32 = 86_400;
+    let day = Span::from_secs(DAY_S.into());
+    for ahead_by in ["nothing", "the references", "an offset"] {
+        let mut hosts = Hosts::of_the_previous_release("--nodes 3");
+        hosts.cluster.fleet.stop_all().unwrap();
+        let mut file = hosts.cluster.fleet.cluster().clone();
+        match ahead_by {
+            "the references" => move_references_ahead(&file, day.as_nanos()),
+            "an offset" => file.settings.time_offset_s = DAY_S,
+            _ => {}
+        }
+        file.save().unwrap();
+        hosts.cluster.fleet.up().unwrap();
+        let outcomes = hosts.pay(1..=2);
+        let said = tells_a_time_above(&hosts.cluster, 0, outcomes[1].timestamp);
+        let is_ahead = said > meridian_timekeeper::system_time() + Span::from_secs(80_000);
+        assert_eq!(is_ahead, ahead_by != "nothing");
+
+        hosts.upgrade_without(None);
+        tells_a_time_above(&hosts.cluster, 1, said);
+        assert!(hosts.pay(4..=4)[0].timestamp > said, "{ahead_by}");
+        let status = hosts.run_new("status --wait serving").succeeds();
+        assert_eq!(status.contains("ahead of the time sources"), is_ahead, "{status}");
+    }
 }
 
 /// Its successor is never started, so it stays a voter.
