@@ -266,5 +266,5 @@ fn no_clock_waits_for_a_dead_node_beside_a_rebooted_one_without_replicas() {
     crate::masters::step_sources(&cluster, meridian_time::Span::from_secs(1));
     cluster.fleet.start("node3").unwrap();
     cluster.pay(1, &[(1, -10), (2, 10)]);
-    cluster.run("now --node node3 --timeout 2m").succeeds();
+    crate::masters::tells_a_time_above(&cluster, 3, meridian_time::Timestamp::ZERO);
 }
