@@ -141,7 +141,10 @@ fn a_step_that_one_region_books_and_another_cannot_see_keeps_order() -> Ending {
     let play = |mistake| {
         let mut run = begin(2, true, mistake)?;
         run.masters.hosts[5..].iter_mut().for_each(|it| it.source.reach = (millis(15), millis(1)));
-        run.run_for(secs(200))?;
+        // So that they forget how narrow their sources were.
+        run.reboot(5..10);
+        run.run_for(secs(60))?;
+        run.longest_refusal = Span::ZERO;
         run.step_sources(0..10, millis(-14));
         run.run_for(secs(200))?;
         assert!(run.offset() == Span::ZERO || mistake.is_some(), "{}", run.offset());
@@ -191,9 +194,14 @@ fn a_master_that_reboots_beside_a_dead_one_follows_the_third() -> Ending {
         run.step_sources(0..3, secs(step));
         run.masters.hosts[1].files = old;
         run.reboot([1]);
-        run.run_for(secs(14))?;
+        run.run_for(millis(if step == 0 { 14_000 } else { 15_500 }))?;
+        if step != 0 {
+            // To the one that rebooted, the third looks like a master with a broken counter.
+            assert_eq!(run.stage(1), Stage::TooFewToRestart { region: 0 });
+            run.masters.release();
+        }
         run.recover_within(secs(1))?;
-        assert!(run.longest_refusal < secs(6), "{}", run.longest_refusal);
+        assert!(run.longest_refusal < secs(7), "{}", run.longest_refusal);
     }
     Ok(())
 }
