@@ -207,3 +207,17 @@ fn one_region_keeps_order_across_a_step_that_only_some_nodes_have_heard() -> Res
     assert_eq!(misordered, [], "two lines are served");
     Ok(())
 }
+
+#[test]
+fn steps_that_no_clock_sees_misorder_the_regions_without_the_cover() -> Result<(), Violation> {
+    let keeps_it = |without| {
+        let clock_width = Span::from_micros(250);
+        let shape = Shape { regions: 3, nodes: 9, clock_width, ..Shape::default() };
+        let mut bank = Bank::open(shape, without)?;
+        bank.world.run_for(ms(3_000))?;
+        keeps_order_in(bank, &Vec::from_iter((1..=30).map(|it| Span::from_micros(30) * it)))
+    };
+    assert!(keeps_it(None)?);
+    assert!(!keeps_it(Some(meridian_engine::Safeguard::Cover))?);
+    Ok(())
+}
