@@ -249,9 +249,9 @@ function nextStep(nodes, clocks, stopped, backup) {
     [nodes.some((node) => node.disk), "restart no node until the disk is well or replaced", "A disk is slow or hangs"],
     [nodes.some((node) => node.trouble), "find out why a node does not serve", "A node does not know the time"],
     [allDoubted, ...checkSources],
+    [offsetOf(clocks), "check the time sources", "The time sources have stepped"],
     [nodes.some((node) => node.space?.is_short), "free disk space or add nodes", "A disk is filling"],
     [clocks.some((clock) => clock.masters.some((master) => master.doubt)), "mend or stop the doubted masters", "A master is doubted"],
-    [offsetOf(clocks), "check the time sources", "The time sources have stepped"],
     [nodes.some((node) => node.cut_from?.length), "check the network between the two nodes", "A link is cut"],
     [nodes.some((node) => node.sick), "check the sick node's network and CPU", "A node is sick"],
   ];
