@@ -1,5 +1,7 @@
 # Rolling upgrades
 
+This was the design of releases 0.3.0 and 0.4.0. [One format at run time](one-format.md) replaced it.
+
 ## The problem
 A new build could neither read the old one's data nor talk to its nodes, and both called themselves 0.1.0. Every upgrade was a stop.
 
