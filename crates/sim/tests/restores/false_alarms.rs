@@ -37,7 +37,7 @@ fn beside_a_dead_voter(
 
 /// They are silent for a while, so that no node still has a sample from before.
 fn await_rebooted_masters(story: &mut Story) -> Ending {
-    for seconds in 0..=15 {
+    for _ in 0..=15 {
         if story.world.master_status(0, 0).is_some_and(|it| it.stage == Stage::Serving) {
             return Ok(());
         }
