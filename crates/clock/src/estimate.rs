@@ -23,6 +23,9 @@ impl Drift {
     /// A master's clock follows its own counter, and slews on top of that.
     pub const UNDER_MASTERS: Self = Self::ppm(2 * DRIFT_PPM_MAX + crate::master::SLEW_PPM);
 
+    /// For what is only carried along with the counter.
+    pub(crate) const NONE: Self = Self(u32::MAX);
+
     /// A slow counter under-counts its own age, so the worst error over `d` counted nanoseconds is
     /// `d * ppm / (1e6 - ppm)`, a little more than `d * ppm / 1e6`. Truncating rounds toward doubt.
     const fn ppm(ppm: i64) -> Self {

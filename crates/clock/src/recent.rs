@@ -20,8 +20,12 @@ pub(crate) struct Recent(VecDeque<Estimate>);
 
 impl Recent {
     pub fn add(&mut self, time: Interval, now: Monotonic) {
+        self.add_with(Drift::UNDER_SERVERS, time, now);
+    }
+
+    pub fn add_with(&mut self, drift: Drift, time: Interval, now: Monotonic) {
         self.0.retain(|it| (Span::ZERO..=KEPT + SLICE).contains(&(now - it.at)));
-        let new = Estimate { at: now, interval: time, drift: Drift::UNDER_SERVERS };
+        let new = Estimate { at: now, interval: time, drift };
         match self.0.back_mut() {
             Some(slice) if now - slice.at < SLICE => {
                 slice.interval = slice.interval.hull(new.project(slice.at));

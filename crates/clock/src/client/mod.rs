@@ -321,7 +321,8 @@ impl Client {
         }
         let fresh = if self.needs_covers() { self.options.window() + FRESH } else { Span::MAX };
         if self.options.has_far_regions && self.needs_covers() && is_narrow(interval) {
-            self.recent.add(interval, now);
+            // The masters' covers allow for drift already. To allow for ours too would add 1.4 ms.
+            self.recent.add_with(Drift::NONE, interval, now);
         }
         let cover = self.recent.around(cover.hull(interval), now - APART_MAX - fresh, now);
         let stale_from = now + fresh;
