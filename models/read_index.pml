@@ -6,6 +6,7 @@
  * Replica 0 leads term 1. Any other may be elected in term 2. Any replica may be started again on an old disk, and
  * its earlier process may live on as a *twin*, frozen for any time. Questions and answers are late, lost or repeated.
  * With FRONT the read's front begins the rounds, and the followers answer to the leader all the same.
+ * With FORGETS a follower is put back to a snapshot from before it heard of term 2, which takes an even group to bear.
  * With RESTORE the leader is put back to a snapshot once, and neither its host nor a nonce tells of that.
  *
  * Left out: changes of members, for which an answer counts exactly when an acknowledgement would; the steps of an
@@ -31,7 +32,12 @@
 /* Process p is the first start of replica p, and process N + p its second. */
 #define replica(p) ((p) % N)
 #define only(r) (1 << (r))
-#define count(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
+#define count(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1) + ((set) >> 5 & 1))
+#ifdef HALF_CONFIRM
+#define confirms(set) (2 * count(set) >= N)
+#else
+#define confirms(set) (2 * count(set) > N)
+#endif
 #define newest(r) (restarted & only(r) -> N + (r) : (r))
 
 byte term[2 * N];
@@ -78,13 +84,13 @@ active proctype world() {
         fi;
         forget()
     }
-    /* A majority that it is not part of save its start, and give it their highest term. */
+    /* A majority save its start, and give it their highest term. Only in an even group is it one of them. */
     :: atomic {
         pick(p, N); pick(set, only(N));
         d_step {
             for (r : 0 .. N - 1) { set = (has_rejoined[newest(r)] -> set : set & ~only(r)) }
             if
-            :: restarted & only(p) && !has_rejoined[N + p] && 2 * count(set) > N ->
+            :: restarted & only(p) && !has_rejoined[N + p] && 2 * (count(set) + (N % 2 == 0)) > N ->
                 for (r : 0 .. N - 1) {
                     if
                     :: set & only(r) ->
@@ -114,6 +120,9 @@ active proctype world() {
             forget()
         }
     }
+#ifdef FORGETS
+    :: d_step { !is_restored && !restarted && term[1] == 2 -> is_restored = true; term[1] = 1 }
+#endif
 #ifdef RESTORE
     :: d_step {
         !is_restored && !is_succeeded && !restarted ->
@@ -183,7 +192,7 @@ active proctype world() {
             all = only(0);
             for (r : 1 .. N - 1) { all = (answered[r] >= needs -> all | only(r) : all) }
             /* P1 */
-            assert(!(is_reading && 2 * count(all) > N && is_stale));
+            assert(!(is_reading && confirms(all) && is_stale));
             forget()
         }
     }

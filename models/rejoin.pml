@@ -17,7 +17,7 @@
  * A machine that is restored exits, and starts as from an old disk: see `mark.pml`.
  *
  * `search.pml` has the search for a group that goes on moving, and `stand_in.pml` has long runs of changes,
- * on more nodes than fit here.
+ * on more nodes than fit here. `even.pml` has the search of a group of four or six.
  *
  * To add a way of rejoining, add a step that ends in `rejoin`. To add a fault, add a step to
  * `process` with a budget of its own.
@@ -46,6 +46,9 @@
 #endif
 #ifndef WIPES
 #define WIPES 0
+#endif
+#ifndef RESTORES
+#define RESTORES 0 /* A follower's memory is put back, and nothing tells of it. forked_leader.pml has a leader's. */
 #endif
 #ifndef TWINS
 #define TWINS 0    /* 1: node 1 is started elsewhere from an old disk, and its first process goes on. */
@@ -79,6 +82,13 @@
 #define flag(r) (1 << node(r))
 #define count(m) (((m) & 1) + ((m) >> 1 & 1) + ((m) >> 2 & 1) + ((m) >> 3 & 1) + ((m) >> 4 & 1) + ((m) >> 5 & 1))
 #define most(some, all) (2 * count((some) & (all)) > count(all))
+/* Two quorums of an even group share two replicas, also while it has a voter more. */
+#define IS_EVEN (N % 2 == 0)
+#ifdef A_MOVE_TAKES_A_MAJORITY
+#define is_quorum(some, all) most(some, all)
+#else
+#define is_quorum(some, all) (2 * count((some) & (all)) > count(all) + IS_EVEN)
+#endif
 #define max(a, b) ((a) > (b) -> (a) : (b))
 #define min(a, b) ((a) < (b) -> (a) : (b))
 
@@ -107,7 +117,8 @@ typedef Replica {
 }
 Replica on[PROCESSES];
 
-byte restarts, rewinds, wipes;
+byte restarts, rewinds, wipes, restores;
+byte restored;           /* Nodes whose memory was put back. */
 byte used[NODES];        /* Incarnations are random in part, so no two are equal. */
 byte bad;                /* Nodes that count against the limit on disks. */
 byte replaced;           /* Nodes that the group has removed. */
@@ -131,7 +142,7 @@ hidden byte i, j, k, ok;
 #define is_cut_off(nodes) ((CUT_OFF & (nodes)) && (!CALM_UNTIL || rewinds))
 #define linked(r, p) (!is_cut_off(flag(r) | flag(p)))
 #define is_exposed(r) ((VICTIMS & flag(r)) && safe_length >= CALM_UNTIL)
-#define may_fail(r) (is_exposed(r) && ((flag(r) & replaced) || 2 * count((bad | flag(r)) & ~replaced) < N))
+#define may_fail(r) (is_exposed(r) && ((flag(r) & replaced) || 2 * count((bad | restored | flag(r)) & ~replaced) < (IS_EVEN -> 4 : N)))
 
 inline step_down(who) {
     if
@@ -261,7 +272,7 @@ inline propose(r) {
 
 inline try_commit(r) {
     if
-    :: most(on[r].counted, applied(r)) && on[r].commit < on[r].length ->
+    :: is_quorum(on[r].counted, applied(r)) && on[r].commit < on[r].length ->
         assert(2 * count(on[r].counted) > N);  /* On a majority of the configured number. */
         assert(holds(r, min(on[r].length, safe_length)));     /* Commits never fork. */
         on[r].commit = on[r].length; on[r].counted = 0;
@@ -284,7 +295,7 @@ inline try_commit(r) {
 
 inline try_win(r) {
     if
-    :: most(on[r].counted, applied(r)) ->
+    :: is_quorum(on[r].counted, applied(r)) ->
         assert(!(elected & 1 << on[r].term));                 /* One leader a term. */
         assert(on[r].term < safe_term || holds(r, safe_length)); /* Nothing committed is lost. */
         elected = elected | 1 << on[r].term;
@@ -295,6 +306,24 @@ inline try_win(r) {
 
 /* Whether r has every report that it needs, in `ok`, and the best voter's log, in `k`. */
 inline weigh_reports(r, named) {
+#if N % 2 == 0
+    /* Reports from a quorum are enough, itself included. One blank voter's answer counts as a report. */
+    k = 0; j = flag(r) | (on[r].blank -> 0 : on[r].answered & on[r].newest);
+    for (i : 0 .. NODES - 1) {
+        if
+        :: (on[r].newest & 1 << i) && on[r].reports[i] -> j = j | 1 << i; k = max(k + 1, on[r].reports[i]) - 1
+        :: else
+        fi
+    }
+#ifdef HALF_MAY_REPORT
+    ok = on[r].newest && 2 * count(j & on[r].newest) >= count(on[r].newest);
+#else
+    ok = on[r].newest && is_quorum(j, on[r].newest);
+#endif
+#ifdef REACH
+    assert(!ok || !(on[r].newest & ~j));
+#endif
+#else
     ok = on[r].newest != 0; k = 0;
     for (i : 0 .. NODES - 1) {
         if
@@ -319,6 +348,7 @@ inline weigh_reports(r, named) {
         most(on[r].rejoined, on[r].newest))
 #else
         false)
+#endif
 #endif
 #endif
 }
@@ -456,6 +486,15 @@ end:
     :: REWIND(0, 1)
 #endif
     :: d_step { wipes < WIPES && on[r].role != absent && may_fail(r) -> wipes++; rewind(r, 0, 0); on[r].blank = true }
+#define RESTORE(keep) \
+    d_step { restores < RESTORES && on[r].role == follower && may_fail(r) && keep <= on[r].length -> \
+            restores++; restored = restored | flag(r); cut_log(r, keep); \
+            on[r].term = max(1, on[r].terms[keep]); on[r].vote = (on[r].term == 1 -> 0 : NOBODY); \
+            for (i : 0 .. NODES - 1) { on[r].vector[i] = (i == r -> on[r].vector[i] : 0) }; skip }
+#if RESTORES
+    :: RESTORE(0)
+    :: RESTORE(1)
+#endif
 #if TWINS
     :: d_step { r == NODES && (RELEASES || !used[1]) && on[r].role == absent && may_fail(r) -> rewind(r, 0, 0) }
 #endif
