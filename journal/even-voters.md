@@ -1,0 +1,56 @@
+# Four and six voters
+
+**Problem.** Two quorums of three or five voters can share a single replica. If that one has forgotten, nobody in the second quorum knows of the commit. Three listed bugs came from that:
+
+- a start had to hear every other voter, so a power cut that killed one machine waited for an operator;
+- the operator's `release` was a statement that could be false;
+- a machine whose memory was put back with no signal lost transfers.
+
+[An earlier entry](everyday-failures.md) turned down a fourth voter, as bearing no more crashes than three. That is true of crashes, and false of old disks.
+
+## The rule
+
+Any two quorums share two replicas. With F nodes down and one disk old, that takes 2F + 2 voters. A start then needs the reports of a quorum, itself included.
+
+| question | options | chosen, and why |
+|---|---|---|
+| The quorum during a move | A majority of the five or seven. One more than that. Or remove first, and promote after. | One more. With a majority the model loses a commit in 26,864 states. To remove first leaves three voters that must all answer, during a move that was planned. |
+| Dropping a silent voter | As with three. Never. Only when its stand-in has caught up. | The last. Three voters with a quorum of three bear no more than four of which one is dead, and the dropped one could not help on its return. With a quorum of two the model loses a commit in 1,066 states. |
+| What the search may miss | Nothing, as before. A minority. A quorum less two. | A quorum less two, so one node of four and two of six. With nothing, a power cut during a move would still need an operator. A minority loses a commit. |
+| An empty disk | It counts as silent. It counts as the one old disk. | The first such replica is the old disk, and any further one is silent. Otherwise an empty disk beside a dead node would stop the group, or two empty disks would make a quorum with a laggard. |
+| The target | The best log that was heard. The lowest that any quorum gives. | The best at first, and the lowest after 2 s with no leader. The best one lets two old disks lose nothing when all are up. But it can be the log of a voter that has since died, and then nobody could be elected. |
+| Where the wanted number is kept | In the log's members. In the cluster file. | The file, through `Quorums::of`, since it cannot change yet. Each replica takes it in one place, and nothing infers it from the count of voters. To change `replicas`, log it with the members. |
+
+The decision is one pure function, `verdict::judge`, and a unit test tries every way for the voters to hold a commit.
+
+## What the models found
+
+- **A drop must not count the dropped voter.** I took the overlap of two to make that rule needless. But a stand-in that acknowledges its own drop is then free to come back on an old disk, beside the one old disk that is allowed (`THE_DROPPED_COUNTS`). The rule now covers every removal that leaves the quorum as large as it was.
+- **Half of the voters saying that they have rejoined does not always excuse the search.** One of them may be a restored memory, and the start itself a replaced node (`ANY_VOTERS_EXCUSE_THE_SEARCH`).
+- **With one old disk, no planted fault of recovery was caught,** not even a vote in the same term. The overlap hides them. They show with two old disks in turn, where the first counts as good again after a recovery that was too hasty.
+- **The early commit needs no voiding on a peer's start.** I had planned it, and the planted fault was not caught. A follower speaks only after the leader, and a word counts only with a crash vector as new as the receiver's. Each of those two is needed.
+
+## The early commit
+
+| option | crossings before the payer's region knows | |
+|---|---|---|
+| None | 4 | A transfer between regions takes two round trips. |
+| Every follower tells every other | 2 | 20 more messages for each entry, and 16 of them cross regions. Not built. |
+| The leader speaks for its neighbour, and the far pair tell each other | 2 | Built. It adds one exchange inside each region. |
+
+Five voters could use it too. They were left as they are.
+
+## What is left
+
+- **A restored leader can split its followers.** If no nonce stops it, it gives a second entry to the follower that missed the first. With the fourth voter dead, either entry may have had a quorum, and the group waits for that voter. Nothing is lost, and a write-off says that it may lose transfers. The leader could settle it by saving what it knew to be committed as it exits, but followers would then have to give up an entry on its word.
+- **A power cut that kills two of six machines waits,** because the census misses under a third of them. To let it miss two, a move would have to wait for five of the six, and two dead machines could never be replaced.
+- **Three written-off voters of four no longer have to hear the survivor.** They see what a power cut that killed it would show. Only the masters' memory stops them.
+- **Six voters bear one old disk, where five bear two.** That is the price of doing without two reports.
+
+## Tests that were changed
+
+| test | change |
+|---|---|
+| The simulator's check that a term and an index name one entry | In an even group a restored leader's second entry may reach a minority. There the check is that all replicas apply the same one. Odd groups are judged as before. |
+| The simulator's check of erasures | In an even group a damaged replica may be erased once half of the voters have all that it had. |
+| The seeds' alarms | A fork, or the refill of a follower that took a second entry, is no alarm in a seed that restores a machine with no signal. Only even groups get those. |
