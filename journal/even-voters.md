@@ -47,6 +47,11 @@ Five voters could use it too. They were left as they are.
 - **Three written-off voters of four no longer have to hear the survivor.** They see what a power cut that killed it would show. Only the masters' memory stops them.
 - **Six voters bear one old disk, where five bear two.** That is the price of doing without two reports.
 
+## A byte too many
+
+A report first had one more flag, for a replica that is refilling. That byte retold `starved_nodes_far_apart_join_after_a_restart_of_all`, whose links carry 33 kB/s, and its last look fell while an entry was on its way.
+The flag and that for damage exclude each other, so they now share one byte, and the test is unchanged.
+
 ## Tests that were changed
 
 | test | change |

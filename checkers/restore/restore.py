@@ -3,6 +3,8 @@
 Nodes A and C run on the host, and B in the guest. C is cut off, and B is saved. A and B confirm a
 transfer. Then A is killed, B is put back, and C is let in again. So no node in reach has heard of
 the transfer, and only B's host can tell that B has forgotten something.
+
+With four voters, D runs on the host too. It has the transfer, and no leader is elected without it.
 """
 
 import argparse
@@ -25,9 +27,9 @@ from typing import Any
 
 from guest import HOST_ADDRESS, TIED, Failed, Guest, Machine, pack, wait_until
 
-A, C, B = "node0", "node1", "node2"
+A, C, B, D = "node0", "node1", "node2", "node3"
 PORTS_EACH = 4
-PROCESSES = [(kind, f"{kind}{n}") for kind in ("reference", "master", "node") for n in range(3)]
+TIMEKEEPERS = [(kind, f"{kind}{n}") for kind in ("reference", "master") for n in range(3)]
 TRIES = 3
 BEGAN = time.monotonic()
 
@@ -55,12 +57,17 @@ class Case:
     # What the guest's node must refuse to start on, if anything.
     refused: str | None
     keeps_the_transfer: bool
+    nodes: tuple[str, ...] = (A, C, B)
+
+    def processes(self) -> list[tuple[str, str]]:
+        return TIMEKEEPERS + [("node", name) for name in self.nodes]
 
 
 CASES = [
     Case("generation-id", ("vmgenid",), 'restores = "signalled"', "generation-id", "", True),
     # The control: a false statement and no device, which leave the check nothing to read.
     Case("no-signal", (), 'restores = "never"', "never", 'restores = "signalled"', False),
+    Case("four-voters", (), 'restores = "never"', "never", None, True, (A, C, B, D)),
     # It needs QEMU 10 and Linux 6.13, so it is told only when it is named.
     Case("vmclock", ("vmclock",), "", "vmclock-marker", None, True),
 ]
@@ -130,13 +137,15 @@ class Story:
 
     def found_cluster(self) -> range:
         """Returns B's ports."""
-        first = free_ports(self.case, PORTS_EACH * len(PROCESSES))
-        ports = {name: first + PORTS_EACH * place for place, (_, name) in enumerate(PROCESSES)}
-        hosts = [f"{kind} 127.0.0.1 machine={it} port={ports[it]}" for kind, it in PROCESSES]
+        processes = self.case.processes()
+        first = free_ports(self.case, PORTS_EACH * len(processes))
+        ports = {name: first + PORTS_EACH * place for place, (_, name) in enumerate(processes)}
+        hosts = [f"{kind} 127.0.0.1 machine={it} port={ports[it]}" for kind, it in processes]
         flags = "--hosts - --shards 1 --allow-faults --restores never".split()
+        flags += ["--replicas", str(len(self.case.nodes))]
         init = [str(self.meridian), "init", "--dir", str(self.file.parent), *flags]
         subprocess.run(init, input="\n".join(hosts).encode(), stdout=subprocess.DEVNULL, check=True)
-        for node in A, B, C:
+        for node in self.case.nodes:
             subprocess.run(self.command(f"node --name {node} --create"), check=True)
         self.cleanup.callback(remove_shared_memory, tomllib.loads(self.file.read_text())["id"])
         return range(ports[B], ports[B] + PORTS_EACH)
@@ -156,7 +165,7 @@ class Story:
         """All up to the restore. A busy host may spoil it, so it may be tried again."""
         machine = self.build_machine(files, self.found_cluster())
         guest = self.start_guest(machine)
-        for kind, name in PROCESSES:
+        for kind, name in self.case.processes():
             if name != B:
                 self.start(kind, name)
         nodes = self.ask("status --wait whole --timeout-s 50")["nodes"]
@@ -168,8 +177,9 @@ class Story:
         self.say(f"the cluster is whole, and B's protection is {protection}")
 
         self.ask("open 1-2 --balance 100")
-        for other in A, B:
-            self.ask(f"fault {C} cut {other}")
+        for other in self.case.nodes:
+            if other != C:
+                self.ask(f"fault {C} cut {other}")
         self.ask("transfer --id 1 1:-1 2:1 --timeout 20s")
         snapshot = self.folder / "snapshot"
         guest.save(snapshot)
@@ -188,6 +198,20 @@ class Story:
                 raise Failed(f"B and C give {balances}, so the scene puts no transfer at risk")
             return self.say("as it must without a signal, a strong read misses the transfer")
 
+        if D in self.case.nodes:
+            if (balances := self.balances(60)) != AFTER:
+                raise Failed(f"the transfer is lost: the balances are {balances}")
+            self.say("with no signal, and without A, a strong read has the transfer")
+        else:
+            self.await_the_signal(restored)
+        self.start("node", A)
+        balances, found = self.balances(60), self.ask("lookup --owner 1 --id 2")
+        if balances != AFTER or found["outcome"] != "confirmed":
+            raise Failed(f"the transfer is lost: the balances are {balances}, and it is {found}")
+        self.ask("status --wait whole --timeout-s 60")
+        self.say("the transfer is kept, and the cluster is whole")
+
+    def await_the_signal(self, restored: Guest) -> None:
         wait_until("B has exited with 75", lambda: "ended with 75" in restored.printed(), 30)
         wait_until("B has started again", lambda: "started" in restored.printed(), 30)
         try:
@@ -196,12 +220,6 @@ class Story:
             self.say("B has exited and started again, and waits with C for A")
         else:
             raise Failed(f"without A, a strong read gives {answer}")
-        self.start("node", A)
-        balances, found = self.balances(60), self.ask("lookup --owner 1 --id 2")
-        if balances != AFTER or found["outcome"] != "confirmed":
-            raise Failed(f"the transfer is lost: the balances are {balances}, and it is {found}")
-        self.ask("status --wait whole --timeout-s 60")
-        self.say("the transfer is kept, and the cluster is whole")
 
 
 def remove_shared_memory(cluster_id: str) -> None:
@@ -235,9 +253,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--meridian", type=Path, required=True)
     parser.add_argument("--guest-files", type=Path, required=True)
-    parser.add_argument("--case", action="append", choices=by_name, help="default: the first two")
+    parser.add_argument("--case", action="append", choices=by_name, help="default: all but vmclock")
     arguments = parser.parse_args()
-    cases = [by_name[name] for name in arguments.case] if arguments.case else CASES[:2]
+    cases = [by_name[name] for name in arguments.case] if arguments.case else CASES[:3]
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     with ThreadPoolExecutor() as pool:
         told = pool.map(lambda it: tell(it, arguments.meridian, arguments.guest_files), cases)

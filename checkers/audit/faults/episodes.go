@@ -173,7 +173,7 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, dials *load.Dia
 		episodes, forRegions = everyday, nil
 	default:
 		forRegions = nil
-		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, sickness, crowded, pauses, healing, everyday, ownDisks, archived, credentials, claims, lasts, beyondModel, wrongHopes)
+		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, sickness, crowded, pauses, healing, everyday, evenVoters, ownDisks, archived, credentials, claims, lasts, beyondModel, wrongHopes)
 		episodes = nil
 		for name := range strings.SplitSeq(p.Episodes, ",") {
 			i := slices.IndexFunc(known, func(e episode) bool { return e.name == name })

@@ -324,6 +324,10 @@ impl ClusterFile {
         Sharding { regions: self.regions, shards: self.shards, groups: self.groups }
     }
 
+    pub fn quorums(&self) -> meridian_model::Quorums {
+        meridian_model::Quorums::of(self.replicas as usize)
+    }
+
     /// Where every group is meant to be. It takes milliseconds, so keep the answer.
     pub fn topology(&self) -> Topology {
         placement::replay(self)

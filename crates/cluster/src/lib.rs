@@ -19,6 +19,7 @@ mod placement;
 mod proof;
 mod secrets;
 mod source;
+mod tolerance;
 mod upgrade;
 mod validate;
 pub mod write_off;
@@ -34,6 +35,7 @@ pub use lookup::Lookup;
 pub use proof::{EpochSignature, Followers};
 pub use secrets::*;
 pub use source::{PtpDevice, Source};
+pub use tolerance::{RegionLoss, Tolerance};
 pub use upgrade::Upgrade;
 
 use std::path::PathBuf;

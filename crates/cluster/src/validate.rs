@@ -67,8 +67,8 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
          or be a smaller multiple of `regions` ({regions})"
     );
     require!(
-        matches!(replicas, 1 | 3 | 5 | 7),
-        "`replicas` is {replicas}, but must be 1, 3, 5 or 7"
+        matches!(replicas, 1 | 3..=7),
+        "`replicas` is {replicas}, but must be 1, or from 3 to 7"
     );
     let poll = cluster.settings.clock_poll_ms;
     require!(

@@ -75,7 +75,7 @@ fn each_fault_is_named() {
         ("clock_poll_ms = 100", "clock_poll_ms = 10000", "must be at most 8000"),
         ("shards = 64", "shards = 0", "`shards` is 0"),
         ("groups = 64", "groups = 65", "`groups` is 65"),
-        ("replicas = 3", "replicas = 2", "must be 1, 3, 5 or 7"),
+        ("replicas = 3", "replicas = 2", "must be 1, or from 3 to 7"),
         ("replicas = 3", "replicas = 5", "epoch 0 has 3"),
         ("regions = 1", "regions = 2", "region 1 has masters on 0"),
         ("region = 0", "region = 1", "the regions are 0 to 0"),

@@ -11,6 +11,7 @@ mod operation;
 pub mod packing;
 mod plan;
 mod prefetch;
+mod quorums;
 mod request;
 mod settings;
 mod topology;
@@ -27,6 +28,7 @@ pub use prefetch::{
     fill_vacant, prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_together,
     prefetch_whole,
 };
+pub use quorums::Quorums;
 pub use request::*;
 pub use settings::*;
 pub use topology::*;

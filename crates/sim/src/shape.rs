@@ -6,7 +6,7 @@ use std::str::FromStr;
 use meridian_clock::reference;
 use meridian_cluster::{ClusterFile, LOOPBACK, Node, Settings};
 use meridian_engine::{Limits, Load};
-use meridian_model::CommitWait;
+use meridian_model::{CommitWait, Quorums};
 use meridian_time::Span;
 
 use crate::dice::{Dice, micros, millis};
@@ -170,9 +170,13 @@ impl Default for Shape {
 }
 
 impl Shape {
+    pub fn quorums(&self) -> Quorums {
+        Quorums::of(self.replicas as usize)
+    }
+
     pub(crate) fn draw(dice: &mut Dice) -> Self {
         let regions = dice.pick(&[1, 1, 3]);
-        let replicas = dice.pick(&[3, 3, 3, 5]);
+        let replicas = dice.pick(&[3, 3, 3, 3, 4, 4, 5, 6]);
         let nodes = replicas as u16 + dice.pick(&[0, 0, 1, 1, 2]);
         let usual = Limits::default().requests;
         let unsaved_bytes = dice.pick(&[500, 4_000, 30_000, Limits::default().unsaved_bytes]);

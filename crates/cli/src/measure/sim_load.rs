@@ -17,6 +17,9 @@ use crate::common::{Output, Usage, seconds};
 pub struct Args {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     regions: u16,
+    /// Of each group.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..=7))]
+    replicas: u16,
     /// Of each node.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     lanes: u16,
@@ -141,6 +144,9 @@ impl Args {
         if regions > *nodes {
             return Err(Usage("each region needs a node".into()));
         }
+        if self.replicas > *nodes {
+            return Err(Usage("each replica needs a node: give more --nodes".into()));
+        }
         let costs = self.costs()?;
         let usual = meridian_cluster::default_groups(2_000, (*nodes).into(), lanes, regions.into());
         // Each of these takes between its figure and twice that.
@@ -148,6 +154,7 @@ impl Args {
         Ok(Shape {
             regions,
             nodes: *nodes,
+            replicas: self.replicas.into(),
             real_store: false,
             groups: groups.unwrap_or(usual),
             lanes,

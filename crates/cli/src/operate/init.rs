@@ -245,9 +245,12 @@ pub fn run(args: Args) -> Result<()> {
              machines, add `restores` to the file's [settings]: see docs/deploy.md."
         );
     }
-    args.output.print(&json!({ "cluster": cluster.path, "id": cluster.id }), |_| {
+    let tolerance = cluster.tolerance();
+    let report = json!({ "cluster": cluster.path, "id": cluster.id, "survives": tolerance });
+    args.output.print(&report, |_| {
         format!(
             "Wrote {}: {} nodes, {} shards in {} groups, safe with {} lying masters a region.\n\
+             {tolerance}\n\
              Copy it and the keys to the hosts, run `meridian {format}` once for each node,\n\
              then start every process. docs/deploy.md has the steps.",
             cluster.path.display(),

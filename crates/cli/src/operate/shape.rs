@@ -13,7 +13,7 @@ pub struct ShapeArgs {
     /// [default: for each node, 4 to 6 with `up`, by its lanes, and 12 with `init`]
     #[arg(long)]
     groups: Option<u32>,
-    /// Copies of each group: 1, 3, 5 or 7. [default: 3]
+    /// Copies of each group: 1, or 3 to 7. With 4 or 6, a power cut that kills a machine needs no operator. [default: 3]
     #[arg(long)]
     replicas: Option<u32>,
     /// Whose clocks must have passed a timestamp before it is confirmed.

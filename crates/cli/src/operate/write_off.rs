@@ -74,7 +74,7 @@ fn survey_once_noticed<'a>(surveyor: &'a Surveyor, request: &Request) -> Survey<
     let deadline = Instant::now() + LEADERLESS.to_duration();
     loop {
         let survey = surveyor.survey();
-        if !request.is_early(&answers(&survey)) || Instant::now() > deadline {
+        if !request.is_early(survey.cluster, &answers(&survey)) || Instant::now() > deadline {
             return survey;
         }
         std::thread::sleep(POLL_PERIOD);

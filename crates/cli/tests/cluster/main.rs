@@ -20,6 +20,7 @@ mod damage;
 mod dead_node;
 mod digests;
 mod edited_file;
+mod even_voters;
 mod exchange;
 mod far_ahead;
 mod faults;

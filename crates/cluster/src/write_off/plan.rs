@@ -74,11 +74,11 @@ impl Request {
     }
 
     /// Whether some group has yet to notice that the lost nodes are gone. A plan made now would leave it out.
-    pub fn is_early(&self, answers: &Answers) -> bool {
+    pub fn is_early(&self, file: &ClusterFile, answers: &Answers) -> bool {
         self.groups(answers).any(|(_, replicas)| match replicas.iter().find(|it| it.leads) {
             Some(leader) => {
                 let left = leader.voters.iter().filter(|it| !self.lost.contains(it));
-                2 * left.count() <= leader.voters.len()
+                !file.quorums().is_quorum(left.count(), leader.voters.len())
             }
             None => replicas.iter().any(|it| it.has_copy() && !it.is_stalled),
         })
@@ -179,7 +179,8 @@ fn would_be_told(file: &ClusterFile, answers: &Answers, survivors: &[Replica]) -
 }
 
 /// A strict majority of the best log's voters shares a replica with every quorum of those voters, and of the
-/// voters just before and after them. Exactly half do so only after a drop, until a learner is added.
+/// voters just before and after them. Exactly half do so in an even group, and otherwise only after a drop, until a
+/// learner is added.
 pub(super) fn loss_of(
     file: &ClusterFile,
     answers: &Answers,
@@ -202,13 +203,22 @@ pub(super) fn loss_of(
     let has_dropped_one = best.voters.len() + 1 == file.replicas as usize
         && generation_of(best.log.0) == 0
         && survivors.iter().all(|it| !it.has_learners || it.applied < best.applied);
-    let is_majority = |count: usize| 2 * count + usize::from(has_dropped_one) > best.voters.len();
+    let is_majority = |count: usize| {
+        file.quorums().meets_every_quorum(count, best.voters.len())
+            || has_dropped_one && 2 * count == best.voters.len()
+    };
     // Or on a survivor that has since come back on an old disk.
     let are_all_intact = survivors.iter().all(|it| it.is_intact);
     let intact =
         voters.clone().filter(|it| it.is_intact && (are_all_intact || !was_written_off(it)));
     let intact = intact.count();
-    if 2 * intact > best.voters.len() {
+    // They may hold a restored leader's first and second entries, of which the lost have decided one.
+    let is_intact = |node: &NodeId| survivors.iter().any(|it| it.node == *node && it.is_intact);
+    let may_differ =
+        survivors.iter().any(|it| it.is_intact && it.waiting_for.iter().any(is_intact));
+    if may_differ && file.quorums().is_even() {
+        Loss::Unreplicated
+    } else if 2 * intact > best.voters.len() {
         Loss::IfItRanUnheard
     } else if is_majority(intact) {
         Loss::IfItRanElsewhere

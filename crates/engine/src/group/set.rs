@@ -143,7 +143,7 @@ impl<D: Disk> Groups<D> {
             let voters = &replica.members.voters;
             let peers = voters.iter().filter_map(|it| lane.turn.endpoint(it.node(), replica.group));
             let silent = peers.filter(|&it| lane.peers.has_gone_silent(&lane.turn, it)).count();
-            silent > 0 && 2 * silent >= voters.len()
+            silent > 0 && !replica.is_quorum(voters.len() - silent)
         };
         !self.hosted.is_empty() && self.iter().all(lacks_majority)
     }
@@ -274,7 +274,10 @@ impl<D: Disk> Groups<D> {
             ReplicaMessage::Raft(raft) if raft.0.msg_type == MessageType::MsgHeartbeat => {
                 replica.poll(&mut lane.for_replica())
             }
-            ReplicaMessage::Saved { to, end } if to == me => replica.leader_saved(end),
+            ReplicaMessage::Saved { to, end, neighbours } if to == me => {
+                replica.leader_saved(&mut lane.for_replica(), end, neighbours, theirs)
+            }
+            ReplicaMessage::AlsoSaved { from, end } => replica.neighbour_saved(from, end, theirs),
             ReplicaMessage::ConfirmTerm { to, round } if to == me => {
                 replica.confirm_term(&mut lane.for_replica(), from.node, ReadRound::Leader(round))
             }

@@ -175,6 +175,7 @@ impl Chaos<'_> {
             Trouble::RebootBesideTheDead { node, dead, is_rewound } => {
                 self.reboot_beside(node, dead, *is_rewound)
             }
+            Trouble::PowerCutWithADeath { dead, old } => self.cut_power(dead, old),
             Trouble::Pause(name) => self.fleet.pause(name),
             Trouble::Partition { from, to, one_way } => {
                 self.fleet.cut(&self.ids(from)?, &self.ids(to)?, !one_way)
@@ -210,7 +211,8 @@ impl Chaos<'_> {
     fn end(&mut self, trouble: &Trouble) -> Result<()> {
         match trouble {
             Trouble::Kill(name) | Trouble::Vanish(name) => self.fleet.start(name),
-            Trouble::RebootBesideTheDead { dead, .. } => self.fleet.start(dead),
+            Trouble::RebootBesideTheDead { dead, .. }
+            | Trouble::PowerCutWithADeath { dead, .. } => self.fleet.start(dead),
             Trouble::Pause(name) => self.fleet.resume(name),
             Trouble::ForgetTime(name) => {
                 let cluster = self.fleet.cluster();
@@ -274,6 +276,17 @@ impl Chaos<'_> {
             disk::copy(&self.copy_of(node), &self.fleet.data_dir(node)?)?;
         }
         self.fleet.start(node)?;
+        self.fleet.wait_for(Goal::Led)
+    }
+
+    fn cut_power(&mut self, dead: &str, old: &str) -> Result<()> {
+        self.keep_copy(old)?;
+        self.linger(0..2_000);
+        self.fleet.kill_all()?;
+        disk::copy(&self.copy_of(old), &self.fleet.data_dir(old)?)?;
+        for name in self.fleet.names().iter().filter(|&it| it != dead) {
+            self.fleet.start(name)?;
+        }
         self.fleet.wait_for(Goal::Led)
     }
 

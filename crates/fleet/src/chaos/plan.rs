@@ -4,7 +4,7 @@
 //! - Any number of crashes, pauses and partitions may overlap.
 //! - At most one machine's clock is wrong, and only the first f masters of a region ever lie.
 //! - At most one disk loses data, and no other node restarts meanwhile: rule 4 would then rightly
-//!   wait for an operator.
+//!   wait for an operator. Only an even group also gets power cuts with a dead node and an old disk.
 
 use std::fmt;
 
@@ -33,6 +33,11 @@ pub enum Trouble {
         node: String,
         dead: String,
         is_rewound: bool,
+    },
+    /// Every process is killed, and all but `dead` start again, `old` on an earlier copy. The groups must serve again.
+    PowerCutWithADeath {
+        dead: String,
+        old: String,
     },
     Pause(String),
     /// What the first nodes send to the others is lost, and the reverse too unless `one_way`.
@@ -78,7 +83,9 @@ pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile, active: Option<usize>) ->
             spared.pop();
         } else if matches!(
             round[..],
-            [Trouble::KillEverything | Trouble::RebootBesideTheDead { .. }]
+            [Trouble::KillEverything
+                | Trouble::RebootBesideTheDead { .. }
+                | Trouble::PowerCutWithADeath { .. }]
         ) {
             break;
         }
@@ -94,7 +101,8 @@ pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile, active: Option<usize>) ->
 pub fn may_need_cold_start(round: &[Trouble], cluster: &ClusterFile) -> bool {
     let struck =
         round.iter().filter_map(Trouble::process).filter(|it| cluster.reference(it).is_ok());
-    round.contains(&Trouble::KillEverything) || struck.count() > 1
+    matches!(round, [Trouble::KillEverything | Trouble::PowerCutWithADeath { .. }])
+        || struck.count() > 1
 }
 
 fn draw_one(
@@ -156,6 +164,9 @@ fn can_heal(cluster: &ClusterFile, victim: &str) -> bool {
 fn reboot_beside_the_dead(rng: &mut SmallRng, cluster: &ClusterFile, node: String) -> Trouble {
     let others = cluster.active_nodes().map(|it| &it.1.name).filter(|&it| *it != node);
     match Vec::from_iter(others).choose(rng) {
+        Some(&dead) if cluster.quorums().is_even() && rng.random() => {
+            Trouble::PowerCutWithADeath { dead: dead.clone(), old: node }
+        }
         Some(&dead) if cluster.replicas > 1 => {
             Trouble::RebootBesideTheDead { node, dead: dead.clone(), is_rewound: rng.random() }
         }
@@ -240,7 +251,7 @@ impl Trouble {
     fn goes_with(&self, other: &Self) -> bool {
         use Trouble::*;
         match (self, other) {
-            (KillEverything | RebootBesideTheDead { .. }, _)
+            (KillEverything | RebootBesideTheDead { .. } | PowerCutWithADeath { .. }, _)
             | (Vanish(_), Vanish(_) | Partition { .. } | BadLink(..)) => false,
             (LoseDisk(..), Kill(_) | DiskFull(_) | LoseDisk(..) | AddNode | Drain(_)) => false,
             (BadClock(..), BadClock(..)) | (Partition { .. }, Partition { .. }) => false,
@@ -262,7 +273,7 @@ impl Trouble {
             }
             BadClock(name, _) | BadMaster(name, _) | LoseDisk(name, _) => Some(name),
             BadLink(name, _) | SickDisk(name, _) | Vanish(name) => Some(name),
-            RebootBesideTheDead { node, .. } => Some(node),
+            RebootBesideTheDead { node, .. } | PowerCutWithADeath { dead: node, .. } => Some(node),
             Partition { .. } | KillEverything | AddNode => None,
         }
     }
@@ -274,6 +285,7 @@ impl Trouble {
             Self::Vanish(_) => "gone-until-healed",
             Self::RebootBesideTheDead { is_rewound: false, .. } => "reboot-beside-dead",
             Self::RebootBesideTheDead { is_rewound: true, .. } => "old-disk-beside-dead",
+            Self::PowerCutWithADeath { .. } => "power-cut-with-a-death",
             Self::Pause(_) => "pause",
             Self::Partition { one_way: false, .. } => "partition",
             Self::Partition { one_way: true, .. } => "one-way-partition",
@@ -303,7 +315,8 @@ impl fmt::Display for Trouble {
             Self::BadClock(name, fault) | Self::BadMaster(name, fault) => {
                 write!(f, " {name} {fault:?}")
             }
-            Self::RebootBesideTheDead { node, dead, .. } => write!(f, " {node} | {dead}"),
+            Self::RebootBesideTheDead { node, dead, .. }
+            | Self::PowerCutWithADeath { old: node, dead } => write!(f, " {node} | {dead}"),
             Self::BadLink(name, fault) => write!(f, " {name} {fault:?}"),
             Self::SickDisk(name, DiskFault::Slow(by)) => write!(f, " {name} {by:?}"),
             _ => self.process().map_or(Ok(()), |name| write!(f, " {name}")),

@@ -170,8 +170,7 @@ pub struct Report {
     /// The replicas that later changes in its log add, promote or remove. Those may be committed.
     pub pending: Vec<ReplicaId>,
     pub has_rejoined: bool,
-    /// Its sender is out of service. All this is true, but it will never vote or lead again.
-    pub is_damaged: bool,
+    pub copy: CopyState,
     /// Where its cluster file wants the group.
     pub wanted: Vec<NodeId>,
     /// The nodes that its file lets stand in.
@@ -184,6 +183,16 @@ pub struct Report {
     pub life: u64,
 }
 
+/// What a replica knows to be wrong with its own copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CopyState {
+    Sound,
+    /// It is out of service. All that it reports is true, but it will never vote or lead again.
+    Damaged,
+    /// It began blank, and may lack some of what it had acknowledged before that.
+    Refilling,
+}
+
 /// The answer from a node with no replica or a blank one. Its fields are as in a [`Report`].
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct NoCopy {
@@ -191,6 +200,27 @@ pub struct NoCopy {
     pub epoch: u32,
     pub round: u64,
     pub life: u64,
+}
+
+impl NoCopy {
+    /// What a voter with an empty log would report.
+    pub fn into_report_of(self, from: ReplicaId) -> Report {
+        let Self { wanted, epoch, round, life } = self;
+        Report {
+            from,
+            term: 0,
+            log: LogEnd::default(),
+            members: Members::default(),
+            pending: vec![],
+            has_rejoined: false,
+            copy: CopyState::Refilling,
+            wanted,
+            spares: vec![],
+            epoch,
+            round,
+            life,
+        }
+    }
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -205,9 +235,15 @@ pub enum ReplicaMessage {
     },
     /// The leader's word to start this member, blank.
     Create(ReplicaId),
-    /// The leader has its log on disk up to `end`, and with the voter `to` it is a majority.
+    /// The leader's log is on so many disks up to `end` that the voter `to` and these neighbours complete a quorum.
     Saved {
         to: ReplicaId,
+        end: LogEnd,
+        neighbours: Vec<ReplicaId>,
+    },
+    /// The voter `from` has had the leader's `Saved`, and has the log on its own disk up to `end`.
+    AlsoSaved {
+        from: ReplicaId,
         end: LogEnd,
     },
     NoCopy(NoCopy),

@@ -105,7 +105,7 @@ impl Replica {
             },
             ReplicaMessage::Poll(_) | ReplicaMessage::Report(_) => last()?,
             ReplicaMessage::ConfirmTerm { .. } | ReplicaMessage::TermConfirmed { .. } => last()?,
-            ReplicaMessage::Saved { end, .. } => end.index,
+            ReplicaMessage::Saved { end, .. } | ReplicaMessage::AlsoSaved { end, .. } => end.index,
             &ReplicaMessage::Differs { index, .. } => index,
             _ => return None,
         };

@@ -36,7 +36,8 @@ impl Replica {
         let backers = self.backers(lane).count();
         let count = backers + usize::from(voters.contains(&self.id));
         // A sole voter is a majority by itself, and that shows nothing.
-        backers > 0 && 2 * count > voters.len() || !lane.turn.keeps(Safeguard::Backers)
+        backers > 0 && self.quorums.is_quorum(count, voters.len())
+            || !lane.turn.keeps(Safeguard::Backers)
     }
 
     /// Our answer may let the poller rejoin, so no write-off that was planned before its start may act.

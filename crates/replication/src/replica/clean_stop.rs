@@ -81,7 +81,8 @@ impl Replica {
             self.clean_stop.lingers_until = first + timing::STOP_DELAY_MAX;
         }
         let is_in_doubt = |voter| {
-            self.can_do_without(lane, voter)
+            self.drops_silent_voters()
+                && self.can_do_without(lane, voter)
                 && self.silence_of(lane, voter.node()) > lane.turn.now - first
         };
         self.leads()

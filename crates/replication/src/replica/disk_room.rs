@@ -48,8 +48,7 @@ impl Replica {
         let keeps_up = |it: &&ReplicaId| **it == self.id || self.keeps_up(lane, **it);
         let ample = || voters.iter().filter(is_ample);
         lane.peers.health.health_report.room == Room::Full
-            || ample().count() < voters.len()
-                && 2 * ample().filter(keeps_up).count() <= voters.len()
+            || ample().count() < voters.len() && !self.is_quorum(ample().filter(keeps_up).count())
     }
 
     /// Whether the message has entries that could fill its receiver's disk: new transfers, or the many

@@ -3,9 +3,11 @@
 //! A, B and C keep a group, and C dies. Once C is dropped, every commit is on both A and B. So either can reboot,
 //! even on an old disk, and recover from the other alone. When C answers again, it is added as a new learner.
 //!
+//! An even group recovers without C as it is, so it drops C only to make room for a stand-in: see `healing`.
+//!
 //! A start does not wait for C, so it must be sure to learn that C has been promoted. The entry that adds a learner
 //! *announces* it, and a start waits for every node that is announced: see `search`.
-//! `models/dropping.pml` and `change_in_flight.pml` show that each rule here is needed.
+//! `models/dropping.pml`, `even.pml` and `change_in_flight.pml` show that each rule here is needed.
 
 use meridian_model::NodeId;
 use meridian_protocol::ports::Safeguard;
@@ -19,9 +21,15 @@ use super::Replica;
 use crate::View;
 
 impl Replica {
-    /// One less than the configured number, which is odd. So a commit still takes a majority of that number.
-    pub(super) fn fewest_voters(&self, lane: View) -> usize {
-        (self.wanted_nodes(lane).len() - 1).max(2)
+    /// Whether a silent voter is dropped with no other ready to take its place. In an even group that would leave the
+    /// quorum as it is, and the voter could not help when it returns.
+    pub(super) fn drops_silent_voters(&self) -> bool {
+        !self.quorums.is_even() || self.members.voters.len() > self.quorums.wanted()
+    }
+
+    /// Whether this voter of an even group has been silent for so long that an odd one would have dropped it.
+    pub(super) fn is_given_up(&self, lane: View, voter: ReplicaId) -> bool {
+        self.quorums.is_even() && self.silence_of(lane, voter.node()) > self.drop_after(lane)
     }
 
     /// Whether no move is under way: the voters are the wanted nodes, but for a minority that has been dropped, and
@@ -65,7 +73,9 @@ impl Replica {
             self.silence_of(lane, member.node()) > after + lag * 2
                 && awaited.is_none_or(|it| lane.turn.other_machine(member.node()) != Some(it))
         };
-        let mut due = self.members.all().filter(is_due);
+        let may_go =
+            |it: &ReplicaId| self.drops_silent_voters() || self.members.learners.contains(it);
+        let mut due = self.members.all().filter(may_go).filter(is_due);
         due.find(|&it| self.has_led_steadily(lane) && self.may_drop(lane, it))
     }
 
@@ -73,7 +83,8 @@ impl Replica {
         let rest = self.electorate().filter(|&it| it != member);
         let live = rest.filter(|&it| it == self.id || self.is_caught_up(lane, it)).count();
         self.members.learners.contains(&member)
-            || 2 * live >= self.members.voters.len() && self.can_do_without(lane, member)
+            || self.quorums.is_quorum(live, self.members.voters.len() - 1)
+                && self.can_do_without(lane, member)
     }
 
     /// Whether enough voters would be left, and enough of them no stand-ins.
@@ -85,22 +96,24 @@ impl Replica {
             false => self.members.was_stand_in(it),
         };
         let (count, stand_ins) = (rest.clone().count(), rest.filter(may_stand_in).count());
-        count >= self.fewest_voters(lane)
+        count >= self.quorums.fewest_voters()
             && (2 * (count - stand_ins) > self.wanted_nodes(lane).len()
                 || !lane.turn.keeps(Safeguard::FewStandIns))
     }
 
-    /// Whether removing this member leaves an even number of voters. Only then can a majority of the voters before
-    /// be no majority of those after.
-    pub(super) fn shrinks_to_even(&self, member: ReplicaId) -> bool {
-        self.members.voters.len() % 2 == 1 && self.members.voters.contains(&member)
+    /// Whether removing this member leaves the quorum as large as it is. Only then can a quorum of the voters before
+    /// be none of those after.
+    pub(super) fn quorum_stays_without(&self, member: ReplicaId) -> bool {
+        let voters = &self.members.voters;
+        voters.contains(&member)
+            && self.quorums.size(voters.len() - 1) == self.quorums.size(voters.len())
     }
 
     /// The voter that an undecided entry of our log drops in that way.
     pub(super) fn pending_drop(&self) -> Option<ReplicaId> {
         let changes = self.undecided_changes().into_iter();
         let removals = changes.filter(|it| it.change_type == ConfChangeType::RemoveNode);
-        removals.map(|it| ReplicaId(it.node_id)).find(|&it| self.shrinks_to_even(it))
+        removals.map(|it| ReplicaId(it.node_id)).find(|&it| self.quorum_stays_without(it))
     }
 
     /// Raft goes by the old voters until a change is applied, and by the new ones at once after. A start goes by the

@@ -227,7 +227,7 @@ impl Replica {
         let report = self.answers.report_of(rival, lane.turn.now);
         self.raft.raft.state == StateRole::PreCandidate
             && lane.turn.now - self.stood_at < timing::QUORUM
-            && 2 * backers.count() > self.electorate().count()
+            && self.is_quorum(backers.count())
             && report.is_none_or(|it| it.wanted == self.wanted_nodes(lane))
             && self.pending_drop().is_none()
     }
@@ -255,7 +255,7 @@ impl Replica {
         };
         let may_back = |it: &ReplicaId| votes.get(&it.0).copied().unwrap_or_else(|| is_there(*it));
         votes.values().any(|&is_granted| !is_granted)
-            && 2 * self.electorate().filter(may_back).count() <= self.electorate().count()
+            && !self.is_quorum(self.electorate().filter(may_back).count())
     }
 
     /// The first message to a stranger is lost to the greeting. Followers have nothing to say to
@@ -299,9 +299,7 @@ impl Replica {
         let patience = timing::QUORUM + self.lag(lane.view()) * 2;
         let counted = self.electorate().filter(|it| self.raft.raft.prs().uncounted != Some(it.0));
         let heard = counted.filter(|&it| self.heard_within(lane.view(), it, patience));
-        if heard.count() <= self.electorate().count() / 2
-            && lane.turn.now - self.led_since > patience
-        {
+        if !self.is_quorum(heard.count()) && lane.turn.now - self.led_since > patience {
             lane.turn.counters.quorum_lost += 1;
             lane.turn.note(self.group, self.term(), "stepping down: no majority answers");
             self.raft.raft.become_follower(self.term(), INVALID_ID);
@@ -328,7 +326,7 @@ impl Replica {
         let near = self.members.voters.iter().filter(is_near).count();
         // In a hurry the lane itself waits for what it reads from the disk.
         self.raft.mut_store().hurried =
-            near <= self.members.voters.len() / 2 && !lane.replication.is_disk_stalled(lane.turn);
+            !self.is_quorum(near) && !lane.replication.is_disk_stalled(lane.turn);
         for peer in self.members.all().filter(|&peer| peer != self.id) {
             let Some(progress) = self.raft.raft.prs().get(peer.0) else { continue };
             // Reading from disk for a peer that is far behind must not crowd out the present.
@@ -388,7 +386,8 @@ impl Replica {
         let mut waits: Few<_> =
             self.electorate().filter(may_help).filter_map(vitals_of).map(|it| it.writes).collect();
         waits.sort_unstable();
-        let wait = waits.get(self.electorate().count() / 2).map_or(Span::ZERO, |&it| it.into());
+        let slowest = self.quorums.size(self.electorate().count()) - 1;
+        let wait = waits.get(slowest).map_or(Span::ZERO, |&it| it.into());
         (wait - timing::DISK_SLOW).max(Span::ZERO)
     }
 

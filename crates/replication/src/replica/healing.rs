@@ -7,6 +7,8 @@
 //! A voter whose disk stays full takes no entries, and gets a stand-in too. It is dropped only once that has caught up,
 //! and is not taken back until it has ample room.
 //!
+//! In an even group a silent voter too is dropped only once its stand-in has caught up.
+//!
 //! Requests and starts look for a group where the file wants it. So the log marks the stand-ins, and they
 //! stay a minority.
 
@@ -87,14 +89,14 @@ impl Replica {
         let is_vacant = |&node: &NodeId| {
             let lacks_room = self.lacks_room(lane, node);
             let places = wanted.len() + usize::from(is_draining && members.left.contains(&node));
-            members.voters.len() < places
-                && members.voters.iter().all(|it| it.node() != node)
+            self.present_voters(lane).count() < places
+                && self.present_voters(lane).all(|it| it.node() != node)
                 && (lacks_room || self.silence_of(lane, node) > silence)
         };
         let vacant = wanted.iter().copied().filter(is_vacant);
         vacant.clone().find(|&node| {
             let is_near = |&it: &NodeId| lane.turn.region_of(it) == lane.turn.region_of(node);
-            let stand_ins = self.voting_stand_ins(lane).map(ReplicaId::node);
+            let stand_ins = self.present_stand_ins(lane).map(ReplicaId::node);
             stand_ins.filter(is_near).count() < vacant.clone().filter(is_near).count()
         })
     }
@@ -125,6 +127,24 @@ impl Replica {
 
     fn voting_stand_ins(&self, lane: View) -> impl Iterator<Item = ReplicaId> {
         self.electorate().filter(move |&it| self.is_stand_in(lane, it))
+    }
+
+    /// All but those that an even group has given up.
+    fn present_voters(&self, lane: View) -> impl Iterator<Item = ReplicaId> {
+        self.electorate().filter(move |&it| !self.is_given_up(lane, it))
+    }
+
+    fn present_stand_ins(&self, lane: View) -> impl Iterator<Item = ReplicaId> {
+        self.present_voters(lane).filter(move |&it| self.is_stand_in(lane, it))
+    }
+
+    /// The voter that must be dropped before this stand-in takes its place. Stand-ins go first, to stay a minority.
+    fn voter_in_the_way_of(&self, lane: View, stand_in: ReplicaId) -> Option<ReplicaId> {
+        let region = |it: ReplicaId| lane.turn.region_of(it.node());
+        let gone = self.electorate().filter(|&it| self.is_given_up(lane, it));
+        gone.filter(|_| self.members.voters.len() >= self.quorums.wanted())
+            .min_by_key(|&it| (!self.is_stand_in(lane, it), region(it) != region(stand_in)))
+            .or_else(|| self.full_voter(lane))
     }
 
     /// The wanted node that is due for a stand-in.
@@ -176,20 +196,21 @@ impl Replica {
 
     /// The voters must be well, and enough of them no stand-ins to be a majority by themselves.
     fn may_relieve(&self, lane: View) -> bool {
-        let stand_ins = self.voting_stand_ins(lane).count() + 1;
+        let stand_ins = self.present_stand_ins(lane).count() + 1;
         let full = self.full_voter(lane);
-        self.members.voters.len() >= self.fewest_voters(lane)
+        self.members.voters.len() >= self.quorums.fewest_voters()
+            && self.is_quorum(self.present_voters(lane).count())
             && (2 * stand_ins < self.wanted_nodes(lane).len()
                 || !lane.turn.keeps(Safeguard::FewStandIns))
             && self
-                .electorate()
+                .present_voters(lane)
                 .all(|it| it == self.id || Some(it) == full || self.is_caught_up(lane, it))
             && !self.expects_a_wanted_voter(lane)
     }
 
     /// A search asks the spares that its file lists, so a file that only we have must not choose one.
     fn other_voters_list(&self, lane: View, spare: NodeId) -> bool {
-        self.electorate().filter(|&it| it != self.id).all(|voter| {
+        self.present_voters(lane).filter(|&it| it != self.id).all(|voter| {
             let report = self.answers.report_of(voter, lane.turn.now);
             report.is_some_and(|it| {
                 it.wanted == self.wanted_nodes(lane) && it.spares.contains(&spare)
@@ -204,7 +225,7 @@ impl Replica {
     /// Calls for the wanted nodes that are missing, and asks for what `Replica::next_relief` goes by. It asks one
     /// spare at a time, since one that agrees turns other groups away for a while.
     pub fn prepare_relief(&mut self, lane: &mut Context, size: impl FnOnce() -> BookSize) {
-        let votes = |node: &NodeId| self.electorate().any(|it| it.node() == *node);
+        let votes = |node: &NodeId| self.present_voters(lane.view()).any(|it| it.node() == *node);
         if self.wanted_nodes(lane.view()).iter().all(votes)
             && self.full_voter(lane.view()).is_none()
         {
@@ -259,8 +280,9 @@ impl Replica {
         if !self.may_relieve(lane) || !self.other_voters_list(lane, replica.node()) {
             return None;
         }
-        match self.full_voter(lane).filter(|_| change == ConfChangeType::AddNode) {
-            Some(full) => self.may_drop(lane, full).then_some((ConfChangeType::RemoveNode, full)),
+        match self.voter_in_the_way_of(lane, replica).filter(|_| change == ConfChangeType::AddNode)
+        {
+            Some(it) => self.may_drop(lane, it).then_some((ConfChangeType::RemoveNode, it)),
             None => Some((change, replica)),
         }
     }

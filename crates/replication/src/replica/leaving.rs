@@ -70,8 +70,10 @@ impl Replica {
         }
         // A damaged replica's files are kept in quarantine whatever becomes of it.
         // One of two voters has no leader to vouch for it, but then the other has every commit.
-        let is_one_of_two = self.known_members().voters.len() == 2;
-        let can_be_refilled = is_one_of_two && self.every_quorum_has_one_rejoined();
+        // So it is in an even group that has no quorum without it.
+        let is_needed = self.known_members().voters.len() == 2
+            || self.quorums.is_even() && self.lacks_a_quorum_of_rejoined(lane);
+        let can_be_refilled = is_needed && self.every_quorum_has_one_rejoined();
         if self.has_withdrawn() && (self.is_given_up_by(members) || can_be_refilled) {
             return true;
         }
@@ -81,6 +83,14 @@ impl Replica {
             && (self.has_withdrawn()
                 || !wanted.contains(&self.id.node()) && is_whole()
                 || !lane.turn.keeps(Safeguard::KeepCopies))
+    }
+
+    /// Not until they have had time to answer.
+    fn lacks_a_quorum_of_rejoined(&self, lane: View) -> bool {
+        let voters = &self.known_members().voters;
+        let reports = voters.iter().filter_map(|&it| self.answers.report_of(it, lane.turn.now));
+        self.has_long_lacked_leader(lane)
+            && !self.quorums.is_quorum(reports.filter(|it| it.has_rejoined).count(), voters.len())
     }
 
     /// Whether our files must move aside. A new learner's copy may be from before the write-off too, and a

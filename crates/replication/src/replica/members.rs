@@ -3,7 +3,7 @@
 //! otherwise: a replica that has lost its disk stays one, and is filled again.
 //!
 //! A move promotes a learner and then removes a voter, so the voters are the configured number or one
-//! more, or one less after a drop. That number is odd, so every commit is on a majority of it.
+//! more, or one less after a drop. Every commit is on a majority of that number: see [`Quorums`](meridian_model::Quorums).
 //!
 //! The log also says which epoch of the file the group follows, and no leader goes by an older one. That
 //! tells a replica which nodes it need not ask when it starts: see `search`.
@@ -53,6 +53,11 @@ impl Replica {
         self.members.voters.iter().copied()
     }
 
+    /// Whether so many of the voters can commit or elect.
+    pub fn is_quorum(&self, count: usize) -> bool {
+        self.quorums.is_quorum(count, self.members.voters.len())
+    }
+
     pub(super) fn is_sole_voter(&self) -> bool {
         self.members.voters == [self.id]
     }
@@ -90,7 +95,7 @@ impl Replica {
             }
             _ if (kind, replica) == BEGIN_GENERATION => {
                 if let Ok(generation) = borsh::from_slice::<NewGeneration>(&change.context) {
-                    generation.apply_to(members);
+                    generation.apply_to(members, self.quorums);
                 }
             }
             ConfChangeType::AddNode => {
@@ -149,12 +154,15 @@ impl Replica {
     }
 
     /// A member's node has no replica. Whether or not it ever had, the one that it starts is recovering.
-    /// One of two voters cannot lead until then.
+    /// One of two voters cannot lead until then, and an even group may need its vote too.
     pub fn vacant(&mut self, lane: &mut Context, replica: ReplicaId) {
         let voters = &self.members.voters;
         let is_only_peer = *voters == [self.id, replica] || *voters == [replica, self.id];
+        let may_be_needed = self.quorums.is_even()
+            && self.leader().is_none()
+            && self.newest_members(lane.view()).voters.contains(&replica);
         if self.leads() && self.members.all().any(|member| member == replica)
-            || self.has_rejoined() && is_only_peer
+            || self.has_rejoined() && (is_only_peer || may_be_needed)
         {
             self.tell(lane, replica.node(), ReplicaMessage::Create(replica));
         }
@@ -275,11 +283,11 @@ impl Replica {
         });
         let long_recovering =
             self.recovering_members.0.iter().filter(|it| !self.may_vouch_for(lane, it.0));
-        // The change must leave a majority that is alive.
+        // The change must leave a quorum that is alive.
         let removable = |replica: &ReplicaId| {
             let others = members.voters.iter().filter(|&voter| voter != replica);
             let live = others.filter(|&&voter| self.is_live(lane, voter)).count();
-            *replica != self.id && live > (members.voters.len() - 1) / 2
+            *replica != self.id && self.quorums.is_quorum(live, members.voters.len() - 1)
         };
         let is_needed_there = |replica: ReplicaId| {
             let is_near =
@@ -359,10 +367,10 @@ impl Replica {
             "P1: a removal would leave group {} with {left} voters",
             self.group
         );
-        self.dropping = self.shrinks_to_even(replica).then_some(replica);
+        self.dropping = self.quorum_stays_without(replica).then_some(replica);
         self.recovering_members.forget(replica.node());
         lane.turn.counters.removals += 1;
-        if self.next_drop(lane.view()) != Some(replica) {
+        if self.next_drop(lane.view()) != Some(replica) && !self.is_given_up(lane.view(), replica) {
             return "removing a replica that has moved";
         }
         lane.turn.counters.voters_dropped += u64::from(is_voter);

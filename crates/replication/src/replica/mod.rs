@@ -30,13 +30,14 @@ mod terms;
 #[cfg(test)]
 mod tests;
 pub mod validation;
+mod verdict;
 mod withdrawal;
 mod write_off;
 
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Freeze, GroupId, NodeId};
+use meridian_model::{Freeze, GroupId, NodeId, Quorums};
 use meridian_protocol::ports::{CommandResult, EntryInfo, LogWrite, ReplicaState, Safeguard};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
@@ -95,6 +96,8 @@ pub struct Replica {
     /// As in [`Base`].
     applied_checksum: u64,
     pub members: Members,
+    /// By the number of replicas that is wanted, which the voters differ from while they change.
+    quorums: Quorums,
     unpersisted: VecDeque<Unpersisted>,
     state: State,
     /// The boot from which each recovering peer last polled us.
@@ -155,7 +158,7 @@ pub struct Replica {
 /// Builds Raft's state from a checkpoint and the log beside it. Returns too whether the log was of
 /// use. It is not if the checkpoint has overtaken it, and then it must be cleared on disk.
 fn restore(
-    group: GroupId,
+    (group, quorums): (GroupId, Quorums),
     reader: EntryReader,
     mut state: ReplicaState,
     base: &Base,
@@ -186,7 +189,9 @@ fn restore(
     let log = Log::new(group, reader, &state, &base.members, start, kept);
     log.note_checksum(at.index, base.checksum);
     let raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
-    (raft.expect("the configuration is valid"), !kept.is_empty())
+    let mut raft = raft.expect("the configuration is valid");
+    raft.raft.mut_prs().quorum_of = quorums.rule();
+    (raft, !kept.is_empty())
 }
 
 impl Replica {
@@ -201,7 +206,8 @@ impl Replica {
     ) -> Self {
         let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
         let ReplicaState { rejoined_in, led, is_refilling, .. } = state;
-        let (raft, log_kept) = restore(group, reader, state, &base, entries);
+        let quorums = Quorums::of(lane.turn.config.topology.placement[group as usize].wanted.len());
+        let (raft, log_kept) = restore((group, quorums), reader, state, &base, entries);
         // An earlier replica's rounds and views may still be named by what is on its way here.
         let first = lane.turn.rng.random::<u64>() >> 1;
         let mut replica = Self {
@@ -212,6 +218,7 @@ impl Replica {
             applied: base.applied,
             applied_checksum: base.checksum,
             members: base.members,
+            quorums,
             unpersisted: VecDeque::new(),
             state: State::starting(Disk::MayBeOld),
             peer_starts: vec![],
@@ -271,7 +278,9 @@ impl Replica {
 
     /// Carries on from a copied checkpoint, which [`Replica::lacks`] has approved.
     pub fn jump_to(&mut self, lane: &mut Context, reader: EntryReader, base: Base) {
-        self.raft = restore(self.group, reader, self.saved_state(lane.view()), &base, &[]).0;
+        self.raft =
+            restore((self.group, self.quorums), reader, self.saved_state(lane.view()), &base, &[])
+                .0;
         (self.applied, self.members) = (base.applied, base.members);
         self.applied_checksum = base.checksum;
         self.unpersisted.clear();
@@ -298,7 +307,7 @@ impl Replica {
     fn saved_state(&self, lane: View) -> ReplicaState {
         let raft = &self.raft.raft;
         // A write-off may leave too few voters to back a start.
-        let has_enough_voters = self.electorate().count() >= self.fewest_voters(lane);
+        let has_enough_voters = self.electorate().count() >= self.quorums.fewest_voters();
         ReplicaState {
             replica: raft.id,
             term: raft.term,
@@ -411,6 +420,9 @@ impl Replica {
         } else if !led && self.leads() {
             // At once, because a tick may follow in this turn and find that no majority has answered.
             self.led_since = lane.turn.now;
+        }
+        if kind == MessageType::MsgAppendResponse && self.leads() && self.quorums.is_even() {
+            self.advance_early_commit(lane);
         }
         self.check_caught_up(lane);
         copy_from

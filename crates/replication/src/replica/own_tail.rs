@@ -2,10 +2,13 @@
 //!
 //! They may be second entries, such as a transfer below a read of the undone time. But they may be committed: the
 //! saved commit index lags, a fork is recorded for the whole node, and a peer with bad memory can accuse a sound one.
-//! So an entry goes only on evidence that it is not committed. `models/own_tail.pml` has the argument.
+//! So an entry goes only on evidence that it is not committed. `models/own_tail.pml` and `forked_leader.pml` have the argument.
 
-use meridian_model::NodeId;
+use std::cmp::Reverse;
+
+use meridian_model::{NodeId, Quorums};
 use meridian_protocol::ports::LogWrite;
+use meridian_protocol::wire::CopyState;
 use raft::GetEntriesContext;
 
 use super::Replica;
@@ -29,8 +32,13 @@ enum Witness {
 }
 
 /// The highest index that may be committed, or `None` if any may. A log that differs from ours shows that one of the
-/// two is bad. That leaves too few bad disks for all other holders of a commit to have forgotten it.
-fn last_possible_commit(others: &[Witness], is_contradicted: bool) -> Option<u64> {
+/// two is bad. That leaves too few bad disks for all other holders of a commit to have forgotten it. In an even group
+/// it leaves none, so a commit would be on a whole quorum.
+fn last_possible_commit(
+    quorums: Quorums,
+    others: &[Witness],
+    is_contradicted: bool,
+) -> Option<u64> {
     let bounds = others.iter().map(|&it| match it {
         Witness::Silent => None,
         Witness::Has { last, has_rejoined } => (has_rejoined || is_contradicted).then_some(last),
@@ -39,7 +47,13 @@ fn last_possible_commit(others: &[Witness], is_contradicted: bool) -> Option<u64
             others.iter().any(|it| matches!(it, Witness::Differs { .. })).then_some(0)
         }
     });
-    bounds.reduce(|all, next| Some(all?.max(next?))).flatten()
+    let holders = match quorums.is_even() && is_contradicted {
+        true => quorums.size(others.len() + 1) - 1,
+        false => 1,
+    };
+    let mut bounds = Vec::from_iter(bounds);
+    bounds.sort_unstable_by_key(|it| Reverse(it.unwrap_or(u64::MAX)));
+    *bounds.get(holders.checked_sub(1)?)?
 }
 
 impl Replica {
@@ -74,6 +88,9 @@ impl Replica {
             match (rejoin.differing.get(&voter.node()), report) {
                 (Some(&index), _) => Witness::Differs { index },
                 (None, None) => Witness::Silent,
+                (None, Some(it)) if it.copy == CopyState::Refilling && self.quorums.is_even() => {
+                    Witness::Silent
+                }
                 (None, Some(it)) if it.log.term > self.led => Witness::IsAhead,
                 (None, Some(it)) => Witness::Has {
                     last: if it.log.term == self.led { it.log.index } else { 0 },
@@ -82,7 +99,7 @@ impl Replica {
             }
         }));
         let committed = self.raft.raft.raft_log.committed;
-        if let Some(last) = last_possible_commit(&others, !rejoin.differing.is_empty())
+        if let Some(last) = last_possible_commit(self.quorums, &others, !rejoin.differing.is_empty())
             && last < self.log_end().index
             // After a change of members, other voters would have decided.
             && (last <= committed || self.changes_up_to(last).is_empty())
@@ -120,7 +137,7 @@ impl Replica {
     }
 }
 
-/// Every way for three or five voters to hold a commit at index 2, with a minority of them bad.
+/// Every way for the voters to hold a commit at index 2, with as many of them bad as their number allows.
 #[test]
 fn no_commit_is_above_the_bound_while_most_replicas_are_good() {
     let has = |last, has_rejoined| Witness::Has { last, has_rejoined };
@@ -135,16 +152,18 @@ fn no_commit_is_above_the_bound_while_most_replicas_are_good() {
         (false, false, has(1, false)),
         (false, true, Witness::Differs { index: 2 }),
     ];
-    for others in [0, 2, 4] {
+    for (others, bad_max) in [(0, 0), (2, 1), (3, 1), (4, 2), (5, 1)] {
+        let quorums = Quorums::of(others as usize + 1);
         for case in 0..kinds.len().pow(others) {
             let case = (0..others).map(|it| kinds[case / kinds.len().pow(it) % kinds.len()]);
             let said = Vec::from_iter(case.clone().map(|it| it.2));
             let is_contradicted = said.iter().any(|it| matches!(it, Witness::Differs { .. }));
-            let half = others as usize / 2;
-            if case.clone().filter(|it| it.0).count() >= half
-                && case.filter(|it| it.1).count() <= half
+            if quorums.is_quorum(1 + case.clone().filter(|it| it.0).count(), quorums.wanted())
+                && case.filter(|it| it.1).count() <= bad_max
             {
-                assert!(last_possible_commit(&said, is_contradicted).is_none_or(|it| it >= 2));
+                assert!(
+                    last_possible_commit(quorums, &said, is_contradicted).is_none_or(|it| it >= 2)
+                );
             }
         }
     }

@@ -5,7 +5,7 @@ use meridian_model::NodeId;
 use meridian_protocol::ports::Incarnations;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
-    LogEnd, Members, Message, NoCopy, Poll, ReplicaId, ReplicaMessage, Report,
+    CopyState, LogEnd, Members, Message, NoCopy, Poll, ReplicaId, ReplicaMessage, Report,
 };
 use meridian_time::Monotonic;
 
@@ -188,7 +188,11 @@ impl Replica {
             members: self.members.clone(),
             pending: pending.to_vec(),
             has_rejoined: self.has_rejoined(),
-            is_damaged: self.has_withdrawn(),
+            copy: match () {
+                () if self.has_withdrawn() => CopyState::Damaged,
+                () if self.is_refilling() => CopyState::Refilling,
+                () => CopyState::Sound,
+            },
             wanted: self.wanted_nodes(lane).to_vec(),
             spares: self.spares(lane).to_vec(),
             epoch: self.placement(lane).epoch,
@@ -198,8 +202,15 @@ impl Replica {
     }
 
     pub fn has_no_copy(&mut self, lane: &mut Context, node: NodeId, answer: NoCopy) {
-        let NoCopy { round, life, wanted, epoch } = answer;
-        self.count_answer(lane.view(), (node, life), round, (epoch, &wanted));
+        let voter = self.known_members().voters.iter().find(|it| it.node() == node);
+        match voter.filter(|_| self.quorums.is_even()) {
+            // An empty disk is the oldest of all, and an even group bears one of those.
+            Some(&from) => self.count_report(lane, answer.into_report_of(from)),
+            None => {
+                let NoCopy { round, life, wanted, epoch } = answer;
+                self.count_answer(lane.view(), (node, life), round, (epoch, &wanted))
+            }
+        }
         self.hear(Answer { node, report: None, heard_at: lane.turn.now });
         self.act_on_poll_answers(lane);
     }
@@ -232,7 +243,7 @@ impl Replica {
         }
         self.hear(Answer {
             node: report.from.node(),
-            report: (!report.is_damaged).then(|| report.clone()),
+            report: (report.copy != CopyState::Damaged).then(|| report.clone()),
             heard_at: lane.turn.now,
         });
         self.rejoin_after_freeze(lane, &report);

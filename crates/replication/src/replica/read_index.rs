@@ -225,7 +225,7 @@ impl Replica {
     fn is_majority_with_us(&self, has_answered: impl Fn(ReplicaId) -> bool) -> bool {
         let counts =
             |&it: &ReplicaId| it == self.id || self.dropping != Some(it) && has_answered(it);
-        2 * self.electorate().filter(counts).count() > self.electorate().count()
+        self.is_quorum(self.electorate().filter(counts).count())
     }
 
     fn count_confirmations(&mut self, round: u64) {

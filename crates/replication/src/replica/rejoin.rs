@@ -7,7 +7,8 @@
 //! - *every other voter*. Whatever it helped to elect or commit, one of them with a good disk did too.
 //!   Of five replicas another may be bad as well, and not always the same. So there each must report
 //!   twice from one life, with a moment in between that is common to all. If those voters may have been
-//!   replaced, it must also hear every node that the group may have moved to: see `search`;
+//!   replaced, it must also hear every node that the group may have moved to: see `search`.
+//!   In a group of four or six, a quorum is enough: see `verdict`;
 //! - or a leader that *vouches* for it, having committed an entry without it since it started;
 //! - or an operator, who can excuse it from hearing some voters: see `release` and `write_off`.
 //!
@@ -18,10 +19,12 @@ use std::collections::BTreeMap;
 use meridian_model::NodeId;
 use meridian_protocol::ports::{Incarnations, Safeguard};
 use meridian_protocol::timing;
-use meridian_protocol::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report};
+use meridian_protocol::wire::{CopyState, LogEnd, Members, ReplicaId, ReplicaMessage, Report};
+use meridian_time::Monotonic;
 use raft::INVALID_ID;
 
 use super::search::Search;
+use super::verdict::{self, CensusEvidence, Evidence, Reason, Verdict, Word};
 use super::{Replica, State};
 use crate::{Context, View};
 
@@ -36,6 +39,8 @@ pub struct Rejoin {
     newest: Members,
     /// As in a report of our own.
     own_pending: Vec<ReplicaId>,
+    /// When it got its first recovery target.
+    recovered_at: Option<Monotonic>,
     pub(super) search: Search,
     /// The first index at which each node has been seen to have another entry than the one that we logged as leader.
     pub(super) differing: BTreeMap<NodeId, u64>,
@@ -71,33 +76,67 @@ impl Replica {
         self.state.heard().map_or(&self.members, |rejoin| rejoin.members(&self.members))
     }
 
+    /// On what the peers have answered since our start. `None` once we have rejoined.
+    fn verdict(&self, lane: View) -> Option<Verdict> {
+        let (rejoin, now) = (self.state.heard()?, lane.turn.now);
+        let unconfirmed = self.unconfirmed(lane, rejoin);
+        let mut voters = self.words(lane, rejoin);
+        voters
+            .iter_mut()
+            .filter(|it| unconfirmed.contains(&it.0))
+            .for_each(|it| it.1 = Word::Missing);
+        let census = || CensusEvidence {
+            uncounted: lane
+                .replication
+                .uncounted(lane.turn, self.group)
+                .map(|it| it.node)
+                .collect(),
+            unheard_homes: self.unheard_beside_an_old_disk(lane).collect(),
+            may_lack_the_newest_file: lane.replication.may_lack_the_newest_file(lane.turn),
+        };
+        Some(verdict::judge(&Evidence {
+            quorums: self.quorums,
+            voters,
+            unsearched: if self.is_searching(lane) { self.unsearched(lane) } else { vec![] },
+            census: self.needs_census(lane).then(census),
+            has_heard_the_living: now - self.started_at >= timing::QUORUM,
+            has_listened: now - self.started_at >= self.time_for_a_newer_file(lane),
+            is_stuck: rejoin.recovered_at.is_some_and(|at| now - at > timing::ORPHANED)
+                && self.has_long_lacked_leader(lane),
+        }))
+    }
+
     /// The nodes whose answers are lacking for a complete round.
     pub(super) fn unheard(&self, lane: View) -> Vec<NodeId> {
-        let Some(rejoin) = self.state.heard() else { return vec![] };
-        let mut nodes = self.unreported(lane, rejoin);
-        nodes.extend(self.unconfirmed(lane, rejoin));
-        if self.is_searching(lane) {
-            nodes.extend(self.unsearched(lane));
-        }
-        if nodes.is_empty() && self.needs_census(lane) {
-            nodes.extend(lane.replication.uncounted(lane.turn, self.group).map(|it| it.node));
-            nodes.extend(self.unheard_beside_an_old_disk(lane));
+        match self.verdict(lane) {
+            Some(Verdict::Wait(Reason::Replicas(nodes) | Reason::Census(nodes))) => nodes,
             // We cannot name the nodes that have that file, so it is our own that must come by it.
-            if nodes.is_empty() && lane.replication.may_lack_the_newest_file(lane.turn) {
-                nodes.push(self.id.node());
-            }
+            Some(Verdict::Wait(Reason::NewerFile)) => vec![self.id.node()],
+            _ => vec![],
         }
-        nodes.sort_unstable();
-        nodes.dedup();
-        nodes
+    }
+
+    /// A report counts only if we expect the group where its sender's cluster file wants it.
+    fn words(&self, lane: View, rejoin: &Rejoin) -> Vec<(NodeId, Word)> {
+        let word_of = |voter: ReplicaId| match rejoin.reports.iter().find(|it| it.from == voter) {
+            _ if voter.node() == self.id.node() => Word::Own { is_refilling: self.is_refilling() },
+            Some(it) if self.expects(lane, &it.wanted) => {
+                Word::Log { end: it.log, is_known_bad: it.copy != CopyState::Sound }
+            }
+            _ => Word::Missing,
+        };
+        rejoin.members(&self.members).voters.iter().map(|&it| (it.node(), word_of(it))).collect()
+    }
+
+    /// Whether the voters that have reported would do, if those are still the voters.
+    fn has_enough_reports(&self, lane: View, rejoin: &Rejoin) -> bool {
+        let voters = self.known_members().voters.len();
+        self.unreported(lane, rejoin).len() <= verdict::missing_max(self.quorums, voters)
     }
 
     /// The nodes of the other voters that have yet to report.
     fn unreported(&self, lane: View, rejoin: &Rejoin) -> Vec<NodeId> {
-        let agrees = |report: &Report| self.expects(lane, &report.wanted);
-        let has_reported = |voter| rejoin.reports.iter().any(|it| it.from == voter && agrees(it));
-        let silent = rejoin.members(&self.members).voters.iter().filter(|&&it| !has_reported(it));
-        silent.map(|voter| voter.node()).filter(|&node| node != self.id.node()).collect()
+        verdict::missing(self.quorums, &self.words(lane, rejoin))
     }
 
     /// The voters whose reports may be from before another voter's start. One of them may have caught up
@@ -115,21 +154,25 @@ impl Replica {
         self.wanted_nodes(lane).len() > 3
     }
 
+    pub(super) fn voters_reports(&self) -> impl Iterator<Item = &Report> {
+        self.state.heard().into_iter().flat_map(|rejoin| rejoin.binding(&self.members))
+    }
+
+    /// By their reports.
+    pub(super) fn rejoined_voters(&self) -> usize {
+        self.voters_reports().filter(|it| it.has_rejoined).count()
+    }
+
     /// The replicas that our log and the voters' add, promote or remove, beyond the members that we know of.
     pub(super) fn pending_changes(&self) -> impl Iterator<Item = ReplicaId> {
-        let reports =
-            self.state.heard().into_iter().flat_map(|rejoin| rejoin.binding(&self.members));
         let own = self.state.heard().into_iter().flat_map(|rejoin| &rejoin.own_pending);
-        reports.flat_map(|it| &it.pending).chain(own).copied()
+        self.voters_reports().flat_map(|it| &it.pending).chain(own).copied()
     }
 
     /// Whether so many voters have reported that they have rejoined. Half are enough, unless the voters may have changed.
     pub(super) fn every_quorum_has_one_rejoined(&self) -> bool {
-        let reports =
-            self.state.heard().into_iter().flat_map(|rejoin| rejoin.binding(&self.members));
-        let (rejoined, voters) =
-            (reports.filter(|it| it.has_rejoined).count(), self.known_members().voters.len());
-        2 * rejoined > voters
+        let (rejoined, voters) = (self.rejoined_voters(), self.known_members().voters.len());
+        self.quorums.meets_every_quorum(rejoined, voters)
             || rejoined > 0 && 2 * rejoined == voters && self.pending_changes().next().is_none()
     }
 
@@ -137,23 +180,24 @@ impl Replica {
     pub(super) fn is_searching(&self, lane: View) -> bool {
         let Some(rejoin) = self.state.heard() else { return false };
         self.may_have_moved(lane)
-            && (!self.seems_in_place(lane) || self.unreported(lane, rejoin).is_empty())
+            && (!self.seems_in_place(lane) || self.has_enough_reports(lane, rejoin))
     }
 
     /// Not until the voters have had time to report, so that an ordinary start leaves the cluster in peace.
     pub(super) fn needs_census(&self, lane: View) -> bool {
-        let is_due = |it| self.unreported(lane, it).is_empty() || self.has_long_lacked_leader(lane);
+        let is_due = |it| self.has_enough_reports(lane, it) || self.has_long_lacked_leader(lane);
         self.state.heard().is_some_and(is_due)
-            && (!self.is_blank() || self.is_one_of_two())
+            && (!self.is_blank() || self.is_one_of_two() || self.quorums.is_even())
             && self.may_all_be_old(lane)
             && lane.turn.keeps(Safeguard::AskWanted)
     }
 
     /// A release says that our disk is good, not that no copy of it will ever be started. Such a twin
-    /// must hear of our incarnation to go above it, so a majority must have saved that.
+    /// must hear of our incarnation to go above it, so a quorum must have saved that.
     pub(super) fn has_heard_most_voters(&self, lane: View) -> bool {
         let voters = self.known_members().voters.len();
-        self.state.heard().is_some_and(|rejoin| 2 * self.unreported(lane, rejoin).len() < voters)
+        let heard = |rejoin| voters - self.unreported(lane, rejoin).len();
+        self.state.heard().is_some_and(|rejoin| self.quorums.is_quorum(heard(rejoin), voters))
     }
 
     pub(super) fn may_be_released(&self, lane: View) -> bool {
@@ -191,9 +235,10 @@ impl Replica {
 
     /// The voters that reported a log which we have yet to reach, and have since gone quiet.
     fn silent_voters_with_longer_logs(&self, lane: View) -> Vec<NodeId> {
-        let reports =
-            self.state.heard().into_iter().flat_map(|rejoin| rejoin.binding(&self.members));
-        let ahead = reports.filter(|report| report.log > self.log_end()).map(|report| report.from);
+        let ahead = self
+            .voters_reports()
+            .filter(|report| report.log > self.log_end())
+            .map(|report| report.from);
         ahead
             .filter(|&it| self.answers.report_of(it, lane.turn.now).is_none())
             .map(|it| it.node())
@@ -229,13 +274,14 @@ impl Replica {
         }
         let voters = &self.newest_members(lane).voters;
         let Some(dropped) = self.pending_drop().filter(|it| voters.contains(it)) else {
-            return 2 * self.silent_voters(lane).count() >= voters.len();
+            let heard = voters.len().saturating_sub(self.silent_voters(lane).count());
+            return !self.quorums.is_quorum(heard, voters.len());
         };
         let may_vote = |&&it: &&ReplicaId| {
             let report = self.answers.report_of(it, lane.turn.now);
             it != dropped && (it == self.id || report.is_some_and(|it| it.has_rejoined))
         };
-        2 * voters.iter().filter(may_vote).count() < voters.len()
+        !self.quorums.is_quorum(voters.iter().filter(may_vote).count(), voters.len() - 1)
     }
 
     pub(super) fn count_report(&mut self, lane: &mut Context, report: Report) {
@@ -267,13 +313,8 @@ impl Replica {
             let pending = self.own_pending();
             self.state.heard_mut().into_iter().for_each(|it| it.own_pending = pending.clone());
         }
-        if let Some(rejoin) = self.state.heard()
-            && !rejoin.members(&self.members).voters.is_empty()
-            && self.unheard(lane.view()).is_empty()
-            && lane.turn.now - self.started_at >= self.time_for_a_newer_file(lane.view())
-        {
-            let best = rejoin.binding(&self.members).map(|report| report.log).max();
-            self.recover_unaided(lane, best.unwrap_or_default());
+        if let Some(Verdict::Rejoin(target)) = self.verdict(lane.view()) {
+            self.recover_unaided(lane, target);
         }
     }
 
@@ -298,6 +339,7 @@ impl Replica {
         let was_recovering = self.is_recovering();
         let is_lowest = self.state.lower_target(recovery_target);
         if is_lowest && was_recovering {
+            self.state.heard_mut().into_iter().for_each(|it| it.recovered_at = Some(lane.turn.now));
             let raft = &mut self.raft.raft;
             if raft.vote == INVALID_ID {
                 raft.vote = raft.id;

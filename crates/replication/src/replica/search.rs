@@ -109,7 +109,9 @@ impl Replica {
     /// are from before the first start, or have a running process in them. Nor can those that were written
     /// off and replaced, proved or not.
     pub(super) fn may_all_be_old(&self, lane: View) -> bool {
-        !self.every_quorum_has_one_rejoined() || self.may_hear_only_a_twin(lane)
+        !self.every_quorum_has_one_rejoined()
+            || self.may_hear_only_a_twin(lane)
+            || self.may_rest_on_a_former_voter(lane)
     }
 
     /// Of two voters, only we would know that the other runs twice. Our disk may have forgotten that
@@ -118,6 +120,20 @@ impl Replica {
         let is_unwanted = |it: &ReplicaId| !self.wanted_nodes(lane).contains(&it.node());
         self.is_one_of_two()
             && (self.known_members().voters.iter().any(is_unwanted)
+                || lane.replication.may_lack_the_newest_file(lane.turn))
+    }
+
+    /// An even group bears a voter whose memory is put back, and which says that it has rejoined. A voter that has been
+    /// replaced may be old beside that one, so a quorum must not need both: see `models/even.pml`.
+    fn may_rest_on_a_former_voter(&self, lane: View) -> bool {
+        let voters = self.known_members().voters.len();
+        let heard = self.voters_reports().map(|it| it.from).chain([self.id]);
+        let is_wanted = |it: &ReplicaId| {
+            self.known_members().voters.contains(it) && self.wanted_nodes(lane).contains(&it.node())
+        };
+        self.quorums.is_even()
+            && !self.quorums.is_quorum(self.rejoined_voters(), voters)
+            && (!self.quorums.is_quorum(heard.filter(is_wanted).count(), voters)
                 || lane.replication.may_lack_the_newest_file(lane.turn))
     }
 

@@ -24,7 +24,9 @@ pub fn is_well_formed(message: &ReplicaMessage, sender: NodeId, receiver: NodeId
             report.term < NUMBER_MAX && (members.changed_in > 0 || members.changed_at == 0)
         }
         ReplicaMessage::Vouch { entry, .. } => entry.term < NUMBER_MAX,
-        ReplicaMessage::TermConfirmed { from, .. } => from.node() == sender,
+        ReplicaMessage::TermConfirmed { from, .. } | ReplicaMessage::AlsoSaved { from, .. } => {
+            from.node() == sender
+        }
         ReplicaMessage::Create(replica) => replica.node() == receiver && replica.added_at() > 0,
         _ => true,
     }

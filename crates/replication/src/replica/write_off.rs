@@ -8,7 +8,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
-    Freeze, GENERATION_MAX, LEASE_WAIT, NodeId, WriteOffOrder, first_term_of, generation_of,
+    Freeze, GENERATION_MAX, LEASE_WAIT, NodeId, Quorums, WriteOffOrder, first_term_of,
+    generation_of,
 };
 use meridian_protocol::terms::is_a_skip;
 use meridian_protocol::timing;
@@ -46,8 +47,8 @@ pub fn history_kept_by(entry: &Entry) -> Option<Timestamp> {
 }
 
 impl NewGeneration {
-    /// If most voters survive, the members stay, and one that returns needs no new copy.
-    pub(super) fn apply_to(self, members: &mut Members) {
+    /// If a quorum of the voters survives, the members stay, and one that returns needs no new copy.
+    pub(super) fn apply_to(self, members: &mut Members, quorums: Quorums) {
         let Self { source, survivors, cutoff, .. } = self;
         let lost = Vec::from_iter(members.all().filter(|it| !survivors.contains(it)));
         // One that stays may be dropped before it returns, and must then be able to tell that its log was kept.
@@ -55,7 +56,7 @@ impl NewGeneration {
         // So must a replica that is no member any longer.
         members.written_off.extend(lost.is_empty().then_some((ReplicaId(INVALID_ID), cutoff)));
         let left = members.voters.iter().filter(|it| survivors.contains(it)).count();
-        if members.voters.contains(&source) && 2 * left > members.voters.len() {
+        if members.voters.contains(&source) && quorums.is_quorum(left, members.voters.len()) {
             return;
         }
         lost.into_iter().for_each(|it| members.remove(it));
@@ -101,9 +102,9 @@ impl Replica {
             _ if !self.is_frozen() => return false,
             ReplicaMessage::Poll(poll) => poll.generation,
             ReplicaMessage::Report(report) => generation_of(report.term),
-            ReplicaMessage::Vouch { entry, .. } | ReplicaMessage::Saved { end: entry, .. } => {
-                generation_of(entry.term)
-            }
+            ReplicaMessage::Vouch { entry, .. }
+            | ReplicaMessage::Saved { end: entry, .. }
+            | ReplicaMessage::AlsoSaved { end: entry, .. } => generation_of(entry.term),
             _ => return false,
         };
         theirs < self.generation()

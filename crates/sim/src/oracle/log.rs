@@ -7,9 +7,10 @@ use std::hash::BuildHasher;
 
 use meridian_engine::Entry;
 use meridian_engine::probe::{LogEnd, Members, ReplicaId, ReplicaView};
-use meridian_model::{NodeId, generation_of};
+use meridian_model::{NodeId, Quorums, generation_of};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::rivals::Rivals;
 use super::{Check, Judgement, Violation, require};
 
 /// A node, and which of its starts.
@@ -27,6 +28,7 @@ struct Written {
 
 pub struct GroupLog {
     written: FxHashMap<(u64, u64), Written>,
+    pub rivals: Rivals,
     leaders: FxHashMap<u64, Life>,
     /// The term of each committed entry, by index.
     committed: Vec<u64>,
@@ -56,6 +58,7 @@ impl Default for GroupLog {
     fn default() -> Self {
         Self {
             written: FxHashMap::default(),
+            rivals: Rivals::default(),
             leaders: FxHashMap::default(),
             committed: vec![0, 1],
             committed_by: 1,
@@ -84,19 +87,28 @@ impl GroupLog {
     /// agree on them agree on everything before.
     ///
     /// A leader that `is_restored` with no signal cannot help writing a second content. That may spread
-    /// only if the first never did, and so went with the undone time.
+    /// only if the first never did, and so went with the undone time, or in an even group: see [`Rivals`].
     pub fn write(
         &mut self,
         entry: &Entry,
         previous_term: Option<u64>,
         (node, is_restored): (NodeId, bool),
+        quorums: Quorums,
     ) -> Judgement {
         let content = FxBuildHasher.hash_one((entry.entry_type as u8, &entry.data));
         let is_author = self.leader_of(entry.term) == Some(node);
+        let place = LogEnd { term: entry.term, index: entry.index };
+        let is_committed = self.is_committed(place);
         let known = self.written.entry((entry.index, entry.term));
         let first = Written { content, previous_term, has_spread: false, rival: None };
         let known = known.or_insert(first);
         known.previous_term = known.previous_term.or(previous_term);
+        if is_author && is_restored && known.content != content && quorums.is_even() {
+            self.rivals.begin(place, known.content, is_committed);
+        }
+        if self.rivals.write(place, node, content) {
+            return Ok(());
+        }
         if is_author && is_restored {
             known.rival = Some(content).filter(|&it| it != known.content).or(known.rival);
             return Ok(());
@@ -175,6 +187,10 @@ impl GroupLog {
             self.committed_by = if is_frozen { replica.log_end.term } else { replica.term };
         }
         self.committed.extend(terms.into_iter().rev());
+        let has_applied = |it: LogEnd| {
+            it.index <= replica.applied.index && self.committed[it.index as usize] == it.term
+        };
+        self.rivals.apply(replica.id.node(), has_applied)?;
         Ok(self.committed.len() > known)
     }
 

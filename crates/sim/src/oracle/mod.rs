@@ -10,6 +10,7 @@ mod ledger;
 mod log;
 mod outside;
 mod replies;
+mod rivals;
 mod strong;
 
 use std::fmt;

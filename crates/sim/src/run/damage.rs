@@ -1,4 +1,4 @@
-//! The limit on disks: only a minority of each group's replicas may be on old or empty disks, or
+//! The limit on disks: only a minority of each group's replicas, or one of four or six, may be on old or empty disks, or
 //! gone. Such a replica counts until it has caught up, or been replaced.
 
 use std::collections::BTreeMap;
@@ -37,7 +37,7 @@ impl Damaged {
         self.replicas.keys().copied().filter(|&(node, group)| self.would_count(world, node, group))
     }
 
-    /// Whether every group of `node` would still have a majority of sound replicas without it.
+    /// Whether every group of `node` would still be within the limit without it.
     pub fn allows(&self, world: &World, node: NodeId) -> bool {
         let mut groups = (0..world.shape.groups).filter(|&it| self.would_count(world, node, it));
         groups.all(|group| self.has_slack(world, node, group))
@@ -51,7 +51,7 @@ impl Damaged {
 
     fn has_slack(&self, world: &World, node: NodeId, group: GroupId) -> bool {
         let others = self.counted(world).filter(|&(other, of)| of == group && other != node);
-        others.count() < world.shape.replicas as usize / 2
+        others.count() < world.shape.quorums().old_disks_max()
     }
 
     pub fn none_counts(&self, world: &World) -> bool {

@@ -62,6 +62,7 @@ const ALARMS: &[&str] = &[
     "entries_differed",
     "forks found",
 ];
+const FORK_ALARMS: [&str; 3] = ["messages_refused", "entries_differed", "forks found"];
 /// One seed in so many also runs the references' world, which costs about as much as the ledger's.
 const TIMEKEEPING_EVERY: u64 = 8;
 /// One seed in so many also runs a second cluster, whose membership is attacked.
@@ -134,7 +135,16 @@ fn run_ledger(begin: impl Fn(u64, Options) -> Run, seed: u64, options: Options) 
         violation = run.play().err();
     }
     let coverage = run.world.coverage();
-    let alarm = ALARMS.iter().find(|&name| coverage.get(name).is_some_and(|&count| count > 0));
+    // A restore with no signal sets them off rightly.
+    let restores = ["running machines put back", "machines restored from a snapshot"];
+    let is_forked =
+        !run.world.shape.signals_restores && restores.iter().any(|it| coverage.contains_key(it));
+    // A follower that took a second entry calls its ledger flawed, and is refilled.
+    let has_second_entries = coverage.get("entries_differed").is_some_and(|&it| it > 0);
+    let is_expected =
+        |it: &&str| FORK_ALARMS.contains(it) || *it == "flawed_ledgers" && has_second_entries;
+    let mut alarms = ALARMS.iter().filter(|it| !(is_forked && is_expected(it)));
+    let alarm = alarms.find(|&name| coverage.get(name).is_some_and(|&count| count > 0));
     let alarm = alarm.map(|name| Violation { check: Check::Panic, what: format!("it has {name}") });
     // An alarm is the cause of a stall, but says less than a broken promise does.
     let violation = match violation {
@@ -181,7 +191,8 @@ impl Run {
 
     fn against_membership(seed: u64, options: Options) -> Self {
         let mut dice = Dice::new(!seed);
-        let shape = Shape::draw(&mut dice).crowd(&mut dice);
+        let mut shape = Shape::draw(&mut dice).crowd(&mut dice);
+        shape.signals_restores = !shape.quorums().is_even() || dice.percent(50);
         let mut run = Self::with(shape, dice, Nemesis::against_membership, options);
         run.clients.consumer = consumer(seed);
         run

@@ -128,5 +128,6 @@ fn has_a_fit_majority(world: &World, is_damaged: IsDamaged, group: GroupId) -> b
             && (it.waiting_for.is_empty() || !log.has_undecided_removal())
             && !is_damaged(*node, group)
     };
-    2 * replicas(world, group).iter().filter(is_fit).count() > voters.len()
+    let fit = replicas(world, group).iter().filter(is_fit).count();
+    world.shape.quorums().is_quorum(fit, voters.len())
 }

@@ -1,4 +1,5 @@
-//! Snapshots of running machines, which are then put back or cloned. Their hosts give the signal.
+//! Snapshots of running machines, which are then put back or cloned. Their hosts give the signal, except
+//! in some even groups, which are only put back.
 
 use meridian_engine::Role;
 use meridian_model::NodeId;
@@ -22,7 +23,7 @@ impl Nemesis {
         }
         let most = self.dice.pick(&[millis(100), secs(8), secs(8)]);
         let at = world.now() + self.dice.up_to(most);
-        if self.dice.percent(35) {
+        if self.dice.percent(35) && world.shape.signals_restores {
             self.damaged.add(world, node);
             self.later.push(at, Later::Inject(Fault::StartClone { node }));
             let from = at + self.dice.scaled(millis(1), secs(1));

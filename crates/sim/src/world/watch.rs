@@ -217,7 +217,12 @@ impl Watch<'_> {
                         }
                     }
                     let writer = (self.node, self.is_second_future());
-                    log.write(entry, tail.append(entry.index, entry.term), writer)?;
+                    log.write(
+                        entry,
+                        tail.append(entry.index, entry.term),
+                        writer,
+                        self.world.shape.quorums(),
+                    )?;
                 }
             }
             LogWrite::State(state) => {
@@ -226,7 +231,10 @@ impl Watch<'_> {
                     self.note(group, step);
                 }
             }
-            LogWrite::Clear => (tail.firsts, tail.last) = (Vec::new(), 0),
+            LogWrite::Clear => {
+                (tail.firsts, tail.last) = (Vec::new(), 0);
+                log.rivals.clear(self.node);
+            }
             _ => {}
         }
         Ok(())
@@ -349,7 +357,7 @@ impl Watch<'_> {
             self.world.shape.replicas as usize,
         );
         require!(
-            away <= configured / 2 + usize::from(voters.len() > configured),
+            away <= (configured - 1) / 2 + usize::from(voters.len() > configured),
             Majority,
             "{away} of its voters {voters:?} are where it was never wanted"
         );
@@ -411,8 +419,10 @@ impl Watch<'_> {
             );
         }
         let others = others_with(had);
-        // Of two voters, the damaged one can only be refilled from the other.
-        let is_refilled = is_damaged && log.members.voters.len() == 2 && !others.is_empty();
+        // Of two voters, the damaged one can only be refilled from the other. So it is beside a dead voter of four.
+        let is_refilled = is_damaged
+            && (log.members.voters.len() == 2 && !others.is_empty()
+                || self.world.shape.quorums().is_even() && others.len() >= configured / 2);
         require!(
             others.len() > configured / 2 || is_refilled || is_damaged && log.is_regrowing,
             Erasure,

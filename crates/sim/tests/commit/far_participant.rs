@@ -99,6 +99,48 @@ fn a_prepare_on_only_one_disk_confirms_no_transfer() -> Result<(), Violation> {
 }
 
 #[test]
+fn four_or_six_voters_confirm_in_one_round_trip_and_outlive_an_old_disk_beside_dead_nodes()
+-> Result<(), Violation> {
+    for (replicas, old) in [4, 6].into_iter().flat_map(|it| (0..it).map(move |old| (it, old))) {
+        let mut world = opened(replicas)?;
+        let voters = voters_of_the_payee(&world);
+        let (node, mut dead) = (voters[old as usize], voters.clone());
+        world.inject(Fault::BackUp { node });
+        assert!(is_confirmed_soon(&mut world)?, "{replicas}");
+        // The payer's group must keep its quorum too.
+        let payers =
+            &world.topology().placement[world.topology().sharding.group_of(PAYER) as usize];
+        dead.retain(|it| *it != node && !payers.wanted[..1].contains(it));
+        for node in dead.into_iter().take(replicas as usize / 2 - 1) {
+            world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX });
+        }
+        world.inject(Fault::Crash { node, loss: Loss::SinceBackup, length: Span::from_millis(1) });
+        assert_paid(&mut world)?;
+    }
+    Ok(())
+}
+
+fn voters_of_the_payee(world: &World) -> Vec<NodeId> {
+    world.topology().placement[world.topology().sharding.group_of(PAYEE) as usize].wanted.clone()
+}
+
+/// The leader, its neighbour and the two beside the payer are the only four that can have it so soon.
+#[test]
+fn a_prepare_on_three_disks_of_six_confirms_no_transfer() -> Result<(), Violation> {
+    for place in 0..6 {
+        let mut world = opened(6)?;
+        let region = |node: NodeId| world.topology().nodes[usize::from(node)].region;
+        let node = voters_of_the_payee(&world)[place];
+        let is_needed =
+            [PAYER, PAYEE].iter().any(|&it| region(leader(&world, it).node) == region(node));
+        world.inject(Fault::SlowDisk { node, length: Span::from_millis(200) });
+        assert_eq!(is_confirmed_soon(&mut world)?, !is_needed, "{place}");
+        assert_paid(&mut world)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_prepare_on_two_disks_of_five_confirms_no_transfer() -> Result<(), Violation> {
     let mut world = opened(5)?;
     assert!(!is_confirmed_soon(&mut world)?);

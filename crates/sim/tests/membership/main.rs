@@ -6,6 +6,7 @@
 mod dead_voter;
 mod diverged_cluster_files;
 mod drop_in_flight;
+mod even_voters;
 mod forgotten_votes;
 mod former_leaders;
 mod half_refilled;

@@ -4,6 +4,7 @@
 //! restore from clocks, and `false_alarms` has the faults that clocks could take for one.
 
 mod clones;
+mod even_voters;
 mod false_alarms;
 mod forks;
 mod hidden_from_clocks;

@@ -10,6 +10,7 @@ mod read_index;
 mod sole_voter;
 mod starts;
 mod validation;
+mod verdict;
 mod write_off;
 
 use std::sync::Arc;
@@ -159,7 +160,7 @@ impl Scene {
             log,
             members,
             has_rejoined: true,
-            is_damaged: false,
+            copy: wire::CopyState::Sound,
             wanted,
             spares: self.replica.spares(self.lane.view()).into(),
             epoch: self.replica.placement(self.lane.view()).epoch,
@@ -332,7 +333,8 @@ fn a_follower_commits_ahead_only_with_its_own_copy_saved_in_the_leaders_term() {
         let entry = Entry { term: BASE.term, index: BASE.index + 1, ..Entry::default() };
         let append = Message { entries: vec![entry], ..at(BASE) };
         scene.step(B, MessageType::MsgAppend, BASE.term, append);
-        scene.replica.leader_saved(after_base(1));
+        let theirs = scene.replica.crash_vector.incarnations.clone();
+        scene.replica.leader_saved(&mut scene.lane.for_replica(), after_base(1), vec![], &theirs);
         assert!(!scene.replica.is_ahead_at(BASE.index + 1), "its own copy is not saved");
         if has_moved_on {
             scene.step(C, MessageType::MsgHeartbeat, BASE.term + 1, Message::default());
