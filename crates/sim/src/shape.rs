@@ -172,14 +172,13 @@ impl Default for Shape {
 }
 
 impl Shape {
-<<<<<<< HEAD
     /// In each region.
     pub fn masters(&self) -> usize {
         2 * self.liars + 1 + self.more_masters
-=======
+    }
+
     pub fn quorums(&self) -> Quorums {
         Quorums::of(self.replicas as usize)
->>>>>>> main
     }
 
     pub(crate) fn draw(dice: &mut Dice) -> Self {

@@ -98,18 +98,10 @@ pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile) -> Vec<Trouble> {
     round
 }
 
-<<<<<<< HEAD
 /// Whether the masters may have to restart the time. They resume it after a kill, but not if that is long.
 pub fn may_need_cold_start(round: &[Trouble]) -> bool {
-    round.contains(&Trouble::KillEverything)
-=======
-/// Whether the round strikes more than the one reference that the time can do without.
-pub fn may_need_cold_start(round: &[Trouble], cluster: &ClusterFile) -> bool {
-    let struck =
-        round.iter().filter_map(Trouble::process).filter(|it| cluster.reference(it).is_ok());
-    matches!(round, [Trouble::KillEverything | Trouble::PowerCutWithADeath { .. }])
-        || struck.count() > 1
->>>>>>> main
+    matches!(round, [Trouble::PowerCutWithADeath { .. }])
+        || round.contains(&Trouble::KillEverything)
 }
 
 fn draw_one(rng: &mut SmallRng, cluster: &ClusterFile, victim: String) -> Trouble {
@@ -277,13 +269,8 @@ impl Trouble {
             }
             BadClock(name, _) | BadMaster(name, _) | LoseDisk(name, _) => Some(name),
             BadLink(name, _) | SickDisk(name, _) | Vanish(name) => Some(name),
-<<<<<<< HEAD
-            RebootBesideTheDead { node, .. } => Some(node),
-            Partition { .. } | Step(_) | KillEverything | AddNode => None,
-=======
             RebootBesideTheDead { node, .. } | PowerCutWithADeath { dead: node, .. } => Some(node),
-            Partition { .. } | KillEverything | AddNode => None,
->>>>>>> main
+            Partition { .. } | Step(_) | KillEverything | AddNode => None,
         }
     }
 
@@ -325,13 +312,9 @@ impl fmt::Display for Trouble {
             Self::BadClock(name, fault) | Self::BadMaster(name, fault) => {
                 write!(f, " {name} {fault:?}")
             }
-<<<<<<< HEAD
-            Self::RebootBesideTheDead { node, dead, .. } => write!(f, " {node} | {dead}"),
-            Self::Step(by) => write!(f, " {by}"),
-=======
             Self::RebootBesideTheDead { node, dead, .. }
             | Self::PowerCutWithADeath { old: node, dead } => write!(f, " {node} | {dead}"),
->>>>>>> main
+            Self::Step(by) => write!(f, " {by}"),
             Self::BadLink(name, fault) => write!(f, " {name} {fault:?}"),
             Self::SickDisk(name, DiskFault::Slow(by)) => write!(f, " {name} {by:?}"),
             _ => self.process().map_or(Ok(()), |name| write!(f, " {name}")),
