@@ -107,6 +107,10 @@ fn trusted_beside_a_dead_node(format: &str) -> Released {
     }
     let mut file = released.fleet.cluster().clone();
     file.settings.trust_disks = true;
+    // The folders stand for the originals. A copy is never trusted.
+    for node in &file.nodes {
+        let _ = std::fs::remove_file(file.locate(&node.data_dir).join("created"));
+    }
     file.save().unwrap();
     released.migrate().succeeds();
     released.fleet.reload().unwrap();
