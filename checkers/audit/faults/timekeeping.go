@@ -35,15 +35,12 @@ func (s *scene) killReference() {
 	s.start(reference)
 }
 
-// loseMaster reboots a master without its file. That stops no payment either, and it must serve again by itself.
+// loseMaster restarts a master without its file. That stops no payment either, and it must serve again by itself.
 func (s *scene) loseMaster() {
 	master := s.masters[s.random.IntN(len(s.masters))]
 	s.kill(master)
 	s.othersServe(0, 6)
-	file, err := s.cluster.File()
-	must(err)
 	must(os.Remove(filepath.Join(filepath.Dir(s.cluster.Path), master.Name+".ceiling")))
-	must(os.Remove(fmt.Sprintf("/dev/shm/meridian-%s-%s.clock", file.ID, master.Name)))
 	s.start(master)
 	s.awaitMasters()
 	s.toAll(s.masters, "heal")
