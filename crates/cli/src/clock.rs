@@ -219,7 +219,7 @@ pub fn show(args: ClockArgs) -> anyhow::Result<()> {
     let (diagnostics, now) = (clock.diagnostics(), clock.read());
     let report = Report {
         clock: diagnostics,
-        source_time: now.source_time().ok(),
+        source_time: clock.source_time().ok(),
         states: states.collect(),
     };
     args.output.print(&report, describe)?;
@@ -240,7 +240,7 @@ pub fn show(args: ClockArgs) -> anyhow::Result<()> {
 struct Report {
     #[serde(flatten)]
     clock: Diagnostics,
-    /// The agreed time less the booked offset.
+    /// The sources' time, which is the agreed one less any booked offset.
     source_time: Option<Interval>,
     /// What each master says of itself.
     states: Vec<String>,

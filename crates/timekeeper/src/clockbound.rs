@@ -1,7 +1,7 @@
 //! Publishes a [`Clock`] in the shared memory of ClockBound 2, whose readers take the system clock
 //! and add a bound either way.
 //!
-//! So the bound is the distance from the system clock to the far end of our interval, less any booked offset. Readers age it
+//! So the bound is the distance from the system clock to the far end of our interval around the sources' time. Readers age it
 //! by themselves, and it stays true if this process is paused or killed, unless the system clock steps.
 //!
 //! A restore or a migration of the machine voids all that the clock has measured. Readers may run before we do,
@@ -76,8 +76,7 @@ impl Publisher {
 
     fn publish(&mut self) -> Result<()> {
         let as_of = Duration::from(COARSE.now()?);
-        let (before, reading, after) =
-            (system_time(), self.clock.read().source_time(), system_time());
+        let (before, reading, after) = (system_time(), self.clock.source_time(), system_time());
         let signals = read_signals(&self.host);
         let (bound, status) = match reading.ok().filter(|_| signals == self.signals) {
             Some(now) => {

@@ -88,3 +88,19 @@ fn the_bound_holds_the_time_of_the_sources_while_an_offset_is_booked() {
     let mut daemon = Daemon::start(&cluster, &cluster.folder().join("shm0"));
     eventually("it is known", || daemon.assert_true(Span::from_secs(15)) < Span::from_secs(16));
 }
+
+/// The two that miss the step keep the masters' time, and are liars only about the sources'.
+#[test]
+fn the_bound_is_unknown_while_as_many_masters_miss_a_step_as_see_it() {
+    let mut cluster = Cluster::start();
+    crate::masters::await_serving(&cluster, &crate::masters::ALL);
+    let mut daemon = Daemon::start(&cluster, &cluster.folder().join("shm0"));
+    cluster.fleet.kill("master4").unwrap();
+    for master in ["master0", "master1"] {
+        cluster.run(&format!("fault {master} step -1s")).succeeds();
+    }
+    eventually("it is unknown", || daemon.status() == ClockStatus::Unknown);
+    cluster.run("fault master2 step -1s").succeeds();
+    eventually("it is known again", || daemon.status() == ClockStatus::Synchronized);
+    daemon.assert_true(Span::from_secs(-1));
+}

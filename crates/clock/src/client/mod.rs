@@ -177,6 +177,16 @@ impl Client {
         self.agreed.ok_or(ClockRefusal::Unsynchronised)?.read(now)
     }
 
+    /// An interval around the time of the masters' sources. Each master's own offset is taken from its own answer,
+    /// since liars may keep the masters' time and still misstate their sources.
+    pub fn source_time(&self, now: Monotonic) -> Result<Interval, ClockRefusal> {
+        self.read(now)?;
+        let heard = Vec::from_iter(self.sources.iter().filter_map(|it| it.source_time(now)));
+        let interval = agreed_by(self.options.liars.max(heard.len() / 2) + 1, &heard);
+        let interval = interval.ok_or(ClockRefusal::Unsynchronised)?;
+        Estimate { at: now, interval, drift: Drift::UNDER_MASTERS }.read(now)
+    }
+
     /// The newest agreement, however wide or old.
     pub fn agreed(&self) -> Option<Agreed> {
         self.agreed

@@ -101,6 +101,12 @@ impl Source {
         })
     }
 
+    /// What its newest answer says of its own source's time.
+    pub fn source_time(&self, now: Monotonic) -> Option<Interval> {
+        let said = self.samples.back()?.said[0].project(now);
+        Some(said.shifted(self.last_time()?.offset * -1))
+    }
+
     pub fn first_asked(&self) -> Option<Monotonic> {
         self.samples.iter().map(|it| it.asked).min()
     }

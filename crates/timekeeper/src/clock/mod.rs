@@ -88,14 +88,6 @@ struct State {
     next_socket: Option<StampedSocket>,
 }
 
-impl Reading {
-    /// An interval around the time of the masters' sources.
-    pub fn source_time(&self) -> Result<Interval, ClockRefusal> {
-        let Interval { earliest, latest } = self.interval?;
-        Ok(Interval { earliest: earliest - self.offset, latest: latest - self.offset })
-    }
-}
-
 impl TimeSource {
     pub fn at(name: &str, address: SocketAddr, key: Option<Key>) -> Self {
         let address = Address::new(&address.ip().to_string(), address.port());
@@ -233,6 +225,12 @@ impl Clock {
             }
             precise::sleep(time - now.earliest + Span::NANOSECOND);
         }
+    }
+
+    /// See [`Client::source_time`]. It takes a lock.
+    pub fn source_time(&self) -> Result<Interval, ClockRefusal> {
+        let state = self.shared.lock();
+        state.client.source_time(state.counter())
     }
 
     pub fn diagnostics(&self) -> Diagnostics {

@@ -96,7 +96,7 @@ fn chronyd_follows_our_master(keyed: bool) {
     let (_master, clock, _folder) = following(&chronyd, keyed.then(key));
     eventually("chronyd passes on our master's time", || {
         let before = system_time() + hour;
-        clock.read().source_time().is_ok_and(|now| now.contains(before))
+        clock.source_time().is_ok_and(|now| now.contains(before))
     });
     assert_eq!(local.masters[0].dropped().total(), 0);
 }

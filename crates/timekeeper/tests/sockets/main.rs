@@ -54,7 +54,7 @@ fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 /// A reading, unless refused, and whether it held true time at some moment while it was taken.
 fn checked(clock: &Clock) -> Option<(Interval, bool)> {
     let before = system_time();
-    let interval = clock.read().source_time().ok()?;
+    let interval = clock.read().interval.ok()?;
     let after = system_time();
     Some((interval, interval.earliest <= after && before <= interval.latest))
 }
