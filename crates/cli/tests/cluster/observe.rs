@@ -156,6 +156,17 @@ fn the_console_shows_a_booked_offset() {
 }
 
 #[test]
+fn the_console_says_why_a_master_waits() {
+    let mut cluster = Cluster::start();
+    cluster.fleet.kill("master0").unwrap();
+    let ceiling = cluster.fleet.cluster().ceiling_path("master0");
+    let _ = std::fs::remove_file(ceiling.with_added_extension("new"));
+    std::fs::create_dir(ceiling.with_added_extension("new")).unwrap();
+    cluster.fleet.start("master0").unwrap();
+    once_it_shows(&["master0 waits for its disk"], || cluster.console());
+}
+
+#[test]
 fn the_console_points_to_the_references_when_they_are_dead() {
     let mut cluster = Cluster::start();
     (0..3).for_each(|it| cluster.fleet.kill(&format!("reference{it}")).unwrap());

@@ -12,6 +12,8 @@ use meridian_client::Client;
 use meridian_cluster::ClusterFile;
 use meridian_model::{NodeId, Topology};
 use meridian_time::ERROR_BOUND_MAX;
+use meridian_timekeeper::Stage;
+use meridian_timekeeper::cluster::ask_masters;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
@@ -115,6 +117,10 @@ impl Watch {
             let mut local = candidates.filter(|(node, _)| u32::from(node.region) == region);
             Some(clock_view(region, local.find_map(|(_, status)| status.as_ref())?))
         };
+        let is_any_doubted =
+            statuses.iter().flatten().flat_map(|it| &it.masters).any(|it| it.doubted);
+        let waiting =
+            if is_any_doubted { masters_waiting(self.cluster.clone()).await } else { Vec::new() };
         let sharding = self.topology.sharding;
         let groups = (0..).zip(health(&self.topology, &statuses)).map(|(group, health)| {
             json!([sharding.home_region(group), sharding.shards_in(group), health])
@@ -128,6 +134,7 @@ impl Watch {
             "latency_bounds_us": BOUNDS_MICROS,
             "nodes": shown.map(|(node, status)| node_view(node, status)).collect::<Vec<_>>(),
             "clocks": (0..sharding.regions).filter_map(clock_of).collect::<Vec<_>>(),
+            "masters_waiting": waiting,
             "groups": groups.collect::<Vec<_>>(),
         })
     }
@@ -169,6 +176,16 @@ fn node_view(node: &meridian_cluster::Node, status: &Option<pb::NodeStatus>) -> 
             "read": counts(&status.read_latency),
         },
     })
+}
+
+/// What each master that answers and does not serve says that it waits for.
+async fn masters_waiting(cluster: Arc<ClusterFile>) -> Vec<String> {
+    let ask = move || {
+        let answers = ask_masters(&cluster).unwrap_or_default().into_iter();
+        let waiting = answers.filter(|it| it.1.stage != Stage::Serving);
+        waiting.map(|(name, it)| format!("{name} {}", it.stage)).collect()
+    };
+    tokio::task::spawn_blocking(ask).await.expect("a panic ends the process")
 }
 
 /// Intervals go out as microseconds from the agreed middle: a browser cannot hold a timestamp.
