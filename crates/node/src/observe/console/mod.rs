@@ -179,7 +179,7 @@ fn node_view(node: &meridian_cluster::Node, status: &Option<pb::NodeStatus>) -> 
 }
 
 /// What each master that answers and does not serve says that it waits for.
-async fn masters_waiting(cluster: Arc<ClusterFile>) -> Vec<String> {
+async fn masters_waiting(cluster: ClusterFile) -> Vec<String> {
     let ask = move || {
         let answers = ask_masters(&cluster).unwrap_or_default().into_iter();
         let waiting = answers.filter(|it| it.1.stage != Stage::Serving);
