@@ -78,7 +78,7 @@ fn each_fault_is_named() {
         ("name = \"master1\"", "name = \"master1\"\nexternal = true", "give it a `source`"),
         ("shards = 64", "shards = 0", "`shards` is 0"),
         ("groups = 64", "groups = 65", "`groups` is 65"),
-        ("replicas = 3", "replicas = 2", "must be 1, 3, 5 or 7"),
+        ("replicas = 3", "replicas = 2", "must be 1, or from 3 to 7"),
         ("replicas = 3", "replicas = 5", "epoch 0 has 3"),
         ("regions = 1", "regions = 2", "has those on 0 machines"),
         ("region = 0", "region = 1", "the regions are 0 to 0"),
