@@ -12,8 +12,10 @@ Masters that only slew make that worse: nodes stop 10 s after they lose a quorum
 | The same, but each epoch takes one step toward that set | It needs no new field. But any epoch would take a step, such as a new token a millisecond after the last step. |
 | **An epoch starts or stops one, by name** (`master_from`, `master_until`) | Chosen. The steps are voted on and signed like any other change, and nothing else moves a master. |
 
-The command waits until a quorum has served on an unchanged list for 11 s before each step. That is a sample's life, and time enough for the nodes to tell a new master their counts.
+The command waits until a quorum has the last step's epoch, and has served on an unchanged list for 11 s, before each step. That is a sample's life, and time enough for the nodes to tell a new master their counts.
 It watches for those 11 s itself and keeps no state, so an interrupted or repeated command cannot shorten them. A replacement costs two steps, 22 s.
+
+My first version asked only whether they served. But masters that have missed two steps serve too, by a list whose quorums need not meet the new ones.
 
 A region wants 3 × `liars` + 1 masters, and at least three, as far as its machines go. At the least number, 2 × `liars` + 1, the successor starts before the old one stops, since the file would otherwise be invalid.
 `init` refuses a region that is too small, where it could have lowered `liars`.

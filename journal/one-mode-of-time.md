@@ -15,6 +15,11 @@ Its protocol of pledges existed so that time never stepped. The masters see to t
 Each master takes the median of the three. If master *i* followed reference *i* mod 3 instead, one wrong reference would take two of five masters with it.
 On several hosts the references would be only as good as those hosts' clocks, so `init` no longer adds any. The masters of one region then keep time among themselves.
 
+## The sources' time
+
+`clock` and `clockbound` first took one agreed offset from the agreed interval. An independent test stepped the sources by a second, with one of five masters dead and two that missed the step. The offsets 1, 1, 0, 0 agreed on 0, and `clockbound` published ±1 ms while a second off.
+Subtracting the range of offsets would mend that, but can still miss by the difference between two honest bookings. So each master's own offset is taken from its own answer, and those intervals are agreed on.
+
 ## The floor
 
 `time_offset_s` was the way on for a ledger that had used a time far ahead. It was added by every node for good. `time_floor_s` replaces it: masters start no lower, and book the difference as an offset.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use meridian_cluster::{Change, ClusterFile};
-use meridian_fleet::{Canvass, PATIENCE, Quorum};
+use meridian_fleet::{Canvass, PATIENCE, Quorum, Surveyor};
 use meridian_timekeeper::cluster::ask_masters;
 use serde_json::json;
 
@@ -51,8 +51,7 @@ pub fn move_in_steps(file: &ClusterFile) -> Result<ClusterFile> {
         if step == Change::default() {
             return check_none_left(&file).map(|()| file);
         }
-        let answers = ask_masters(&file)?;
-        let lack = masters::lack_of_quorum(&file, |it| masters::serves(answers.get(it)));
+        let lack = lack_of_current_quorum(&file)?;
         if let Some(lack) = lack.as_ref().filter(|_| moved_at.elapsed() > PATIENCE) {
             bail!("the time masters were not moved. {lack} Then run `meridian move-masters`");
         }
@@ -71,6 +70,21 @@ pub fn move_in_steps(file: &ClusterFile) -> Result<ClusterFile> {
         eprintln!("Epoch {} {}.", file.epoch, step.describe());
         (steady_since, moved_at) = (Instant::now(), Instant::now());
     }
+}
+
+/// A master that has missed the last step serves by an older list, whose quorums the next one may not meet.
+fn lack_of_current_quorum(file: &ClusterFile) -> Result<Option<String>> {
+    let last_step =
+        file.nodes.iter().flat_map(|it| [it.master_from, it.master_until]).flatten().max();
+    let (answers, surveyor) = (ask_masters(file)?, Surveyor::new(file)?);
+    let survey = surveyor.survey();
+    let is_current = |name: &str| match file.node(name) {
+        Ok((id, _)) => {
+            survey.nodes[usize::from(id)].as_ref().is_ok_and(|it| Some(it.epoch) >= last_step)
+        }
+        Err(_) => true,
+    };
+    Ok(masters::lack_of_quorum(file, |it| masters::serves(answers.get(it)) && is_current(it)))
 }
 
 fn move_at_once(file: &ClusterFile) -> Result<ClusterFile> {
