@@ -12,8 +12,11 @@ use meridian_fleet::{Fleet, Surveyor};
 use crate::harness::{BINARY, eventually};
 use crate::released::{Released, UNFINISHED};
 
-/// The nodes that have the fixture's replicas.
-const NODES: [&str; 3] = ["node0", "node3", "node4"];
+/// That file of each node that has replicas.
+fn in_folders(released: &Released, file: &str) -> Vec<PathBuf> {
+    let cluster = released.fleet.cluster();
+    cluster.active_nodes().map(|it| cluster.locate(&it.1.data_dir).join(file)).collect()
+}
 
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
@@ -105,12 +108,14 @@ fn trusted_beside_a_dead_node(format: &str) -> Released {
     if format == "27" {
         released.use_archive();
     }
+    // Otherwise each start would know the unpacked folder for a copy, and doubt it for that.
+    in_folders(&released, "created").iter().for_each(|it| fs::remove_file(it).unwrap());
     let mut file = released.fleet.cluster().clone();
     file.settings.trust_disks = true;
     file.save().unwrap();
     released.migrate().succeeds();
     released.fleet.reload().unwrap();
-    for name in released.fleet.names().iter().filter(|it| *it != NODES[2]) {
+    for name in released.fleet.names().iter().filter(|it| *it != "node4") {
         released.fleet.start(name).unwrap();
     }
     released
@@ -129,6 +134,6 @@ fn a_log_of_format_26_is_neither_trusted_nor_released_until_it_has_caught_up() {
     released.run("release --accept-data-loss").fails(1, "");
     released.run("balance 1001 --timeout 3s").fails(1, "");
     released.assert_whole();
-    let records = NODES.map(|it| released.fleet.data_dir(it).unwrap().join("incomplete"));
+    let records = in_folders(&released, "incomplete");
     eventually("the doubt has ended", || !records.iter().any(|it| it.exists()));
 }
