@@ -51,5 +51,8 @@ Any two pairs of three clocks share one, and a trial on 0.4.0 had halved a lone 
 - If the shared clock is the wrong one, its highest `earliest` may be an hour ahead. It cannot refuse below that for an hour, and its own counter cannot time a shorter wait.
 - A fourth node must know that all three others have their covers on, and that none will come back on an old cluster file.
 
-The strong quorum makes all that needless where it matters. In one region, four of five masters or three of three give an interval that needs no cover, at any number of nodes.
-With a node in each of three regions the cover costs about 4 ms beside a round trip of 60.
+The strong quorum makes all that needless while the masters are well. In one region, four of five masters or three of three give an interval that needs no cover, at any number of nodes.
+
+We first thought that this settled it. Then a test on real processes showed that one bad master of three took a lone payment from 2.7 to 10.9 ms, where 0.4.0 took 4.6. The smaller quorum paid the cover and a margin of 3 ms at each end.
+Among three masters that margin is needless, since all three share an honest master with any two. Without it the simulator's payment takes 7.2 ms and not 13.4, with counters at the edge of their drift.
+Two bad masters of five still pay the margin, which is a known issue. Dropping the cover among three nodes would mend both cases for small clusters, and is the next step.

@@ -365,10 +365,15 @@ impl Client {
         if self.options.has_far_regions {
             return covered;
         }
-        let covered = covered.widened(COVER_SPARED);
-        let strongly = by(strong, |[_, across_offsets, cover]| {
-            cover.widened(COVER_SPARED * -1).hull(across_offsets)
-        });
+        // Among three masters a strong quorum shares an honest one with any other quorum, so neither needs a margin.
+        let (covered, strongly) = if strong + time > self.sources.len() + self.options.liars {
+            (covered, by(strong, |[_, across_offsets, _]| across_offsets))
+        } else {
+            let spared = |[_, across_offsets, cover]: [Interval; 3]| {
+                cover.widened(COVER_SPARED * -1).hull(across_offsets)
+            };
+            (covered.widened(COVER_SPARED), by(strong, spared))
+        };
         strongly.map_or(covered, |it| Interval {
             earliest: it.earliest.max(covered.earliest),
             latest: it.latest.min(covered.latest),

@@ -130,3 +130,38 @@ fn a_restart_beside_a_dead_node_stops_no_clock_whose_masters_are_silent() {
     let told = bank.try_for(ms(2_000), 0, &Request::Now).unwrap();
     assert!(told.is_some(), "the clocks wait for their masters");
 }
+
+/// That of two masters whose counters drift as far apart as they may.
+const COVER: Span = Span::from_millis(7);
+
+/// The slowest of twenty payments of one caller, once so many of the masters have lost their sources.
+fn slowest_payment(liars: usize, unlocked: usize) -> Span {
+    let shape = Shape { liars, clock_width: Span::from_micros(100), ..Shape::default() };
+    let mut bank = Bank::open(shape, None).unwrap();
+    for master in 0..unlocked {
+        let fault = Some(meridian_clock::Fault::LoseReference(ms(30)));
+        bank.world.inject(Fault::Master { region: 0, master, fault, length: ms(60_000) });
+    }
+    bank.world.run_for(ms(10_000)).unwrap();
+    let pay = |_| {
+        let began = bank.world.now();
+        bank.insist(0, &bank.payment(1, 2)).unwrap();
+        bank.world.now() - began
+    };
+    (0..20).map(pay).max().unwrap()
+}
+
+#[test]
+fn one_bad_master_costs_nothing_among_five_and_only_the_cover_among_three() {
+    let [well, of_five, of_three] = [(2, 0), (2, 1), (1, 1)].map(|it| slowest_payment(it.0, it.1));
+    assert!(of_five < well + Span::from_micros(500), "{of_five} against {well}");
+    assert!(of_three < well + COVER, "{of_three} against {well}");
+}
+
+/// A node with a smaller quorum adds the margin that those with a strong one leave out.
+#[test]
+#[should_panic(expected = "they cost more than the cover")]
+fn known_bug_two_bad_masters_of_five_slow_each_payment_by_more_than_the_cover() {
+    let [well, bad] = [0, 2].map(|unlocked| slowest_payment(2, unlocked));
+    assert!(bad < well + COVER, "they cost more than the cover: {bad} against {well}");
+}
