@@ -15,6 +15,11 @@ Its protocol of pledges existed so that time never stepped. The masters see to t
 Each master takes the median of the three. If master *i* followed reference *i* mod 3 instead, one wrong reference would take two of five masters with it.
 On several hosts the references would be only as good as those hosts' clocks, so `init` no longer adds any. The masters of one region then keep time among themselves.
 
+## The master's file
+
+A master raises its ceiling once a second. My first version wrote a new file and renamed it. An independent test filled the masters' disks, and all payments stopped where 0.4.0 went on.
+Two slots that are written in turn need no free block, but damage to the newer one would bring back an older ceiling unnoticed. So each record is written to both, with a sync after each.
+
 ## The sources' time
 
 `clock` and `clockbound` first took one agreed offset from the agreed interval. An independent test stepped the sources by a second, with one of five masters dead and two that missed the step. The offsets 1, 1, 0, 0 agreed on 0, and `clockbound` published ±1 ms while a second off.

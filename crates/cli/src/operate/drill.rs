@@ -68,6 +68,8 @@ pub fn chaos(mut args: ChaosArgs) -> Result<()> {
         seconds: args.seconds,
         seed,
     };
+    let why = "its faults need separate masters, so --masters must be at least 1";
+    anyhow::ensure!(args.layout.masters != Some(0), crate::common::Usage(why.into()));
     with_cluster(args.dir.as_deref(), &args.layout, |fleet| {
         let report = meridian_fleet::chaos(fleet, load)?;
         args.output.print(&report, |report| {

@@ -78,6 +78,11 @@ struct Processes {
     nodes: Vec<Node>,
 }
 
+/// From `HOST` or `HOST:PORT`.
+pub fn ntp_server(server: &str) -> Result<Source, String> {
+    server.parse().or_else(|_| Address::new(server, 123).to_string().parse()).map(Source::Ntp)
+}
+
 /// The `KEY=VALUE` words of a line that have not been used yet.
 struct Keys<'a>(BTreeMap<&'a str, &'a str>);
 
@@ -101,11 +106,7 @@ impl Keys<'_> {
                 error_file: self.take_any("error_file")?,
                 ahead_s: self.take("ahead_s", 0)?,
             }),
-            Some(server) => {
-                let address =
-                    server.parse().or_else(|_| Address::new(server, 123).to_string().parse());
-                Source::Ntp(address.map_err(anyhow::Error::msg)?)
-            }
+            Some(server) => ntp_server(server).map_err(anyhow::Error::msg)?,
         }))
     }
 

@@ -25,7 +25,7 @@ pub struct LayoutArgs {
     regions: Option<u32>,
     /// Time masters in each region. With 0, the nodes run them. [default: 5]
     #[arg(long, value_parser = clap::value_parser!(u16).range(0..=32))]
-    masters: Option<u16>,
+    pub masters: Option<u16>,
     /// Event loops in each node. [default: from this host's cores]
     #[arg(long)]
     lanes: Option<u16>,

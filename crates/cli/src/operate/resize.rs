@@ -44,6 +44,10 @@ pub struct NewNode {
     /// Its share of its region's load. [default: as the node replaced, or the last one]
     #[arg(long)]
     weight: Option<u32>,
+    /// The NTP server for the time master that it may run. Masters that share a server go wrong together.
+    /// [default: as the node replaced, or the last one of its region]
+    #[arg(long, value_name = "SERVER", value_parser = super::init::ntp_server)]
+    follows: Option<meridian_cluster::Source>,
 }
 
 #[derive(clap::Args)]
@@ -90,7 +94,8 @@ impl NewNode {
     fn applied_to(&self, node: Node, like: &Node) -> Node {
         let lanes = self.lanes.unwrap_or(like.lanes);
         let machine = self.machine.clone().unwrap_or(node.machine);
-        Node { machine, lanes, weight: self.weight.unwrap_or(like.weight), ..node }
+        let source = self.follows.clone().or(node.source);
+        Node { machine, lanes, source, weight: self.weight.unwrap_or(like.weight), ..node }
     }
 }
 

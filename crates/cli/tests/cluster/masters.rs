@@ -22,6 +22,16 @@ pub fn power_off(cluster: &mut Cluster, master: &str) {
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap_or_default() + "\n").unwrap();
 }
 
+/// A folder in the place of its file stands for a disk that takes no write. Returns that.
+pub fn block_disk(cluster: &Cluster, master: &str) -> std::path::PathBuf {
+    let path = cluster.fleet.cluster().ceiling_path(master);
+    eventually("a folder is in the file's place", || {
+        let _ = std::fs::remove_file(&path);
+        std::fs::create_dir(&path).is_ok()
+    });
+    path
+}
+
 pub fn await_serving(cluster: &Cluster, masters: &[&str]) {
     eventually(&format!("{masters:?} serve"), || {
         let answers = ask_masters(cluster.fleet.cluster()).unwrap();
@@ -164,7 +174,7 @@ fn no_lie_jump_or_flipped_bit_has_the_time_restart_a_year_ahead() {
     ALL.iter().for_each(|it| power_off(&mut cluster, it));
     let path = cluster.fleet.cluster().ceiling_path("master2");
     let mut bytes = std::fs::read(&path).unwrap();
-    bytes[8] ^= 0x20;
+    bytes[10] ^= 0x20;
     std::fs::write(path, bytes).unwrap();
     ALL.iter().for_each(|it| cluster.fleet.start(it).unwrap());
     eventually("it takes the fault", || {
@@ -180,8 +190,7 @@ fn a_master_that_cannot_write_its_disk_stops_no_payment() {
     let mut cluster = Cluster::start();
     await_serving(&cluster, &ALL);
     let traffic = cluster.load(15);
-    let draft = cluster.fleet.cluster().ceiling_path("master0").with_added_extension("new");
-    eventually("a folder is in the draft's place", || std::fs::create_dir(&draft).is_ok());
+    let path = block_disk(&cluster, "master0");
     eventually("it says so", || log(&cluster, "master0").contains("cannot write"));
     assert_nothing_missed(traffic);
     let said = tells_a_time_above(&cluster, 0, Timestamp::ZERO);
@@ -189,7 +198,7 @@ fn a_master_that_cannot_write_its_disk_stops_no_payment() {
     ALL.iter().for_each(|it| cluster.fleet.start(it).unwrap());
     await_serving(&cluster, &ALL[1..]);
     tells_a_time_above(&cluster, 1, said);
-    std::fs::remove_dir(draft).unwrap();
+    std::fs::remove_dir(path).unwrap();
     await_serving(&cluster, &ALL);
 }
 

@@ -30,12 +30,14 @@ fn masters(file: &ClusterFile) -> Vec<&str> {
 #[test]
 fn init_puts_the_masters_in_the_nodes_of_a_region_that_is_large_enough_and_never_lowers_liars() {
     let folder = tempfile::tempdir().unwrap();
+    let ports = meridian_fleet::Ports::reserve(120).unwrap();
     let init = |name: &str, nodes: usize, flags: &str| {
         let lines = (0..nodes).map(|it| format!("node 127.1.0.{} follows=127.0.0.1\n", it + 1));
         std::fs::write(folder.path().join("hosts"), String::from_iter(lines)).unwrap();
         meridian(&format!(
-            "init --dir {0}/{name} --hosts {0}/hosts {flags}",
-            folder.path().display()
+            "init --dir {0}/{name} --hosts {0}/hosts --base-port {1} {flags}",
+            folder.path().display(),
+            ports.base
         ))
     };
     init("small", 4, "").fails(2, "`liars = 2` needs 5");
@@ -45,6 +47,10 @@ fn init_puts_the_masters_in_the_nodes_of_a_region_that_is_large_enough_and_never
         assert_eq!((file.masters.len(), file.listed_masters().count()), (count, 0));
         assert!(file.masters.iter().all(|it| it.source.is_some()));
     }
+    let path = folder.path().join("3/cluster.toml");
+    let add = "add-node --host 127.1.0.4 --follows 127.0.0.2 --no-wait --without-majority";
+    meridian(&format!("{add} --cluster {}", path.display())).succeeds();
+    assert!(std::fs::read_to_string(path).unwrap().contains("127.0.0.2:123"));
 }
 
 #[test]

@@ -157,12 +157,8 @@ fn the_console_shows_a_booked_offset() {
 
 #[test]
 fn the_console_says_why_a_master_waits() {
-    let mut cluster = Cluster::start();
-    cluster.fleet.kill("master0").unwrap();
-    let ceiling = cluster.fleet.cluster().ceiling_path("master0");
-    let _ = std::fs::remove_file(ceiling.with_added_extension("new"));
-    std::fs::create_dir(ceiling.with_added_extension("new")).unwrap();
-    cluster.fleet.start("master0").unwrap();
+    let cluster = Cluster::start();
+    crate::masters::block_disk(&cluster, "master0");
     once_it_shows(&["master0 waits for its disk"], || cluster.console());
 }
 

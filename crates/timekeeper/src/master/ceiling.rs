@@ -1,7 +1,12 @@
 //! The file that keeps a master's time from going back, and the thread that writes it.
+//!
+//! It has two copies of the record, which are overwritten in place, so that a full disk stops no master. A record counts
+//! as saved once both have it. So whichever copy survives a crash or damage has all that the master has relied on.
 
-use std::io::{self, Write};
-use std::path::Path;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use meridian_clock::master::Saved;
 use ring::digest::{SHA256, digest};
@@ -9,6 +14,9 @@ use ring::digest::{SHA256, digest};
 use super::{CHORES, Shared};
 use crate::generation;
 use crate::os::worker::Bell;
+
+/// Several times the longest record.
+const COPY_BYTES: usize = 16 << 10;
 
 /// Differs whenever a saved reading of the counter has lost its meaning: on another host, after a reboot, or after a restore.
 pub(super) fn boot() -> io::Result<u128> {
@@ -19,42 +27,90 @@ pub(super) fn boot() -> io::Result<u128> {
     ))
 }
 
-/// A file that is damaged or cannot be read is treated as a lost one.
-pub(super) fn load(path: &Path) -> Option<Saved> {
-    let shown = path.display();
-    let read = std::fs::read(path);
-    let saved = Saved::decode(
-        &read.inspect_err(|error| tracing::info!(%error, "starting without {shown}")).ok()?,
-    );
-    if saved.is_none() {
-        tracing::warn!("{shown} is damaged: starting without it");
-    }
-    saved
+pub(super) struct CeilingFile {
+    path: PathBuf,
+    /// The copy that this process has started from is written last, since the other may be older or torn.
+    order: [usize; 2],
 }
 
-pub(super) fn keep(shared: &Shared, path: &Path, bell: &Bell) {
-    while !bell.stopping() {
-        let Some(saved) = shared.lock().unsaved.take() else {
-            bell.wait(None, CHORES);
-            continue;
+impl CeilingFile {
+    /// A file that is damaged or cannot be read is treated as a lost one.
+    pub fn load(path: &Path) -> (Self, Option<Saved>) {
+        let shown = path.display();
+        let read = std::fs::read(path);
+        let bytes = read
+            .inspect_err(|error| tracing::info!(%error, "starting without {shown}"))
+            .unwrap_or_default();
+        let decode = |copy: &[u8]| {
+            let (length, rest) = copy.split_first_chunk()?;
+            Saved::decode(rest.get(..u16::from_le_bytes(*length).into())?)
         };
-        match write(path, &saved.encode()) {
-            Ok(()) => shared.lock().logic.saved(&saved),
-            Err(error) => {
-                tracing::error!(%error, "cannot write {}, without which this master tells no time", path.display());
-                shared.lock().unsaved.get_or_insert(saved);
-                std::thread::sleep(CHORES.to_duration());
+        let copies = bytes.chunks(COPY_BYTES).take(2).enumerate();
+        let found = { copies }.find_map(|(place, copy)| Some((place, decode(copy)?)));
+        if found.is_none() && !bytes.is_empty() {
+            tracing::warn!("{shown} is damaged: starting without it");
+        }
+        let last = found.as_ref().map_or(0, |it| it.0);
+        (Self { path: path.into(), order: [1 - last, last] }, found.map(|it| it.1))
+    }
+
+    pub fn keep(&self, shared: &Shared, bell: &Bell) {
+        while !bell.stopping() {
+            let Some(saved) = shared.lock().unsaved.take() else {
+                bell.wait(None, CHORES);
+                continue;
+            };
+            match self.write(&saved) {
+                Ok(()) => shared.lock().logic.saved(&saved),
+                Err(error) => {
+                    let shown = self.path.display();
+                    tracing::error!(%error, "cannot write {shown}, without which this master tells no time");
+                    shared.lock().unsaved.get_or_insert(saved);
+                    std::thread::sleep(CHORES.to_duration());
+                }
             }
         }
     }
+
+    fn write(&self, saved: &Saved) -> io::Result<()> {
+        let record = saved.encode();
+        let mut copy = [&(record.len() as u16).to_le_bytes()[..], &record].concat();
+        if copy.len() > COPY_BYTES {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        copy.resize(COPY_BYTES, 0);
+        let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
+        File::open(self.path.with_file_name("."))?.sync_all()?;
+        self.order.into_iter().try_for_each(|place| {
+            file.write_all_at(&copy, (place * COPY_BYTES) as u64)?;
+            file.sync_data()
+        })
+    }
 }
 
-/// Durably, and in one step. The draft has a fixed name, so that crashes leave no more than one.
-fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = path.with_added_extension("new");
-    let mut file = std::fs::File::create(&draft)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    std::fs::rename(draft, path)?;
-    std::fs::File::open(path.with_file_name("."))?.sync_all()
+#[test]
+fn a_save_takes_no_new_room_and_either_copy_alone_has_it() {
+    use std::os::unix::fs::MetadataExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("ceiling");
+    let save = |nanos| {
+        let mut saved = Saved::default();
+        saved.ceiling = meridian_time::Timestamp::from_nanos(nanos);
+        CeilingFile::load(&path).0.write(&saved).unwrap();
+        (saved, path.metadata().map(|it| (it.ino(), it.len())).unwrap())
+    };
+    let ((_, before), (saved, after)) = (save(1), save(2));
+    assert_eq!(before, after);
+
+    let whole = std::fs::read(&path).unwrap();
+    for (damaged, order, expected) in
+        [(&[0][..], [0, 1], Some(&saved)), (&[1], [1, 0], Some(&saved)), (&[0, 1], [1, 0], None)]
+    {
+        let mut bytes = whole.clone();
+        damaged.iter().for_each(|place| bytes[place * COPY_BYTES + 5] ^= 1);
+        std::fs::write(&path, bytes).unwrap();
+        let (file, loaded) = CeilingFile::load(&path);
+        assert_eq!((file.order, loaded.as_ref()), (order, expected));
+    }
 }

@@ -23,6 +23,7 @@ use crate::os::counter::{raw_counter, system_time};
 use crate::os::socket::{Arrival, StampedSocket};
 use crate::os::worker::{Bell, Worker};
 use crate::{FaultTarget, ServerKeys, TimeSource, generation, os};
+use ceiling::CeilingFile;
 use memory::Memory;
 pub use source::Upstream;
 
@@ -116,9 +117,9 @@ impl MasterServer {
         files: &MasterFiles,
         options: MasterOptions,
     ) -> io::Result<Self> {
-        let (address, boot, path) =
-            (socket.local_address()?, ceiling::boot()?, files.ceiling.clone());
-        let mut logic = Master::new(options.for_logic(boot)?, ceiling::load(&path), raw_counter());
+        let (address, boot) = (socket.local_address()?, ceiling::boot()?);
+        let (file, saved) = CeilingFile::load(&files.ceiling);
+        let mut logic = Master::new(options.for_logic(boot)?, saved, raw_counter());
         let memory = Memory::recall(&mut logic, files);
         let (upstream, addresses) = (options.upstream.clone(), vec![None; options.masters.len()]);
         let running =
@@ -128,7 +129,7 @@ impl MasterServer {
 
         let [for_chores, for_disk, for_socket] = [(); 3].map(|()| shared.clone());
         let chores = Worker::spawn("master-dns", move |bell| do_chores(&for_chores, bell))?;
-        let disk = Worker::spawn("master-disk", move |bell| ceiling::keep(&for_disk, &path, bell))?;
+        let disk = Worker::spawn("master-disk", move |bell| file.keep(&for_disk, bell))?;
         let mut server =
             Server { shared: for_socket, socket, keys, memory, disk, logged: Default::default() };
         let server = Worker::spawn("master", move |bell| server.run(bell))?;
