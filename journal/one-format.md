@@ -43,11 +43,14 @@ Three nodes of 0.4.0 with 40M wallets were stopped, migrated and started under `
 | transfers a second | stop | migrate | start | longest wait | missed | violations |
 |--:|--:|--:|--:|--:|--:|--:|
 | 10,000 | 0.9 s | 0.04 s | 9.8 s | 10.6 s | 0 | 0 in 1.0M transfers |
+| 20,000 | 1.0 s | 0.03 s | 10.6 s | 13.1 s | 22,751, all settled afterwards | 0 in 3.0M transfers |
 | 40,000 | 1.2 s | 0.04 s | 11.9 s | 23.6 s | 126,828, all settled afterwards | 0 in 6.1M transfers |
 
-In each, 60 resends of earlier transfers got their first outcomes. The start is that of any restart: 3.5 and 7 s went on opening the log and the books. At the higher rate, four cores took another 10 s to work off what had queued.
+In each, 60 resends of earlier transfers got their first outcomes. The start is that of any restart: 3.5 to 7 s went on opening the log and the books. At the highest rate, the longest wait was 10 s more than the pause.
+The deadline was 60 s, so the missed requests were probably refused by the client's full backlog. That was not checked.
 
 ## Wrong guesses
 - **That a plain `release` ends the wait for a dead third node.** It is refused, and it takes a write-off. So the check advises `replace` first.
 - **That a folder which had restored another time could just be emptied.** All voters then restart beside an empty one, and wait for an operator. Its peers have nearly always repaired it long before, so the error says how to go on.
 - **That deleting the switches changes no behaviour in the newest format.** The log now notes its newest file from the first write. That broke two tests which undid a write and kept its note, and moved the simulator's dice so that a scripted rot hit an empty entry.
+- **That the test of a doubted log showed something.** Its control, with a log of format 27, failed: an unpacked fixture is a copy, which a start doubts anyway. Both now remove the file that tells a copy.
