@@ -487,7 +487,7 @@ async fn segments_beyond_the_head_make_the_backup_younger() {
     assert_eq!(world.catalog().await.written, Some(START + (second - first)));
 }
 
-/// The hosts' clocks stand still, so all of the ledger's progress is a rise of `time_offset_s`.
+/// The hosts' clocks stand still, so all of the ledger's progress is a rise of its floor.
 #[tokio::test(start_paused = true)]
 async fn a_leap_of_the_ledgers_time_beyond_the_head_does_not_make_the_backup_younger() {
     let world = World::new(26);
