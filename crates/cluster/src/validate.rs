@@ -74,8 +74,8 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
          or be a smaller multiple of `regions` ({regions})"
     );
     require!(
-        matches!(replicas, 1 | 3 | 5 | 7),
-        "`replicas` is {replicas}, but must be 1, 3, 5 or 7"
+        matches!(replicas, 1 | 3..=7),
+        "`replicas` is {replicas}, but must be 1, or from 3 to 7"
     );
     Ok(())
 }
@@ -279,7 +279,7 @@ pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
         old.sharding() == new.sharding() && old.replicas == new.replicas,
         "`regions`, `shards`, `groups` and `replicas` cannot change"
     );
-    require!(old.fixed_origin() == new.fixed_origin(), "`[restored]` cannot change");
+    require!(old.restored == new.restored, "`[restored]` cannot change");
     let history = |cluster: &ClusterFile| {
         let nodes = cluster.nodes.iter().enumerate().filter(|(_, it)| it.joined <= old.epoch);
         let nodes = nodes.map(|(id, it)| {

@@ -59,12 +59,13 @@ pub mod policy {
 }
 
 pub use archive::ArchiveOptions;
-pub use folder::{RESTORING, migrate};
+pub use folder::{RESTORING, label};
 pub use log_output::LogOutput;
 pub use meridian_engine::relay::DIRECT_PEERS_MAX;
 pub use meridian_store::{EXIT_DISK_FAILED, OpenError};
 pub use newest_file::{caught_up, take_file};
 pub use observe::resident_bytes;
+pub use past::PastFile;
 pub use restore::{Founders, GroupBuilder};
 pub use service::thread_serves_callers;
 pub use start::{create, run};

@@ -78,6 +78,11 @@ struct Processes {
     nodes: Vec<Node>,
 }
 
+/// From `HOST` or `HOST:PORT`.
+pub fn ntp_server(server: &str) -> Result<Source, String> {
+    server.parse().or_else(|_| Address::new(server, 123).to_string().parse()).map(Source::Ntp)
+}
+
 /// The `KEY=VALUE` words of a line that have not been used yet.
 struct Keys<'a>(BTreeMap<&'a str, &'a str>);
 
@@ -101,11 +106,7 @@ impl Keys<'_> {
                 error_file: self.take_any("error_file")?,
                 ahead_s: self.take("ahead_s", 0)?,
             }),
-            Some(server) => {
-                let address =
-                    server.parse().or_else(|_| Address::new(server, 123).to_string().parse());
-                Source::Ntp(address.map_err(anyhow::Error::msg)?)
-            }
+            Some(server) => ntp_server(server).map_err(anyhow::Error::msg)?,
         }))
     }
 
@@ -240,9 +241,12 @@ pub fn run(args: Args) -> Result<()> {
              machines, add `restores` to the file's [settings]: see docs/deploy.md."
         );
     }
-    args.output.print(&json!({ "cluster": cluster.path, "id": cluster.id }), |_| {
+    let tolerance = cluster.tolerance();
+    let report = json!({ "cluster": cluster.path, "id": cluster.id, "survives": tolerance });
+    args.output.print(&report, |_| {
         format!(
             "Wrote {}: {} nodes, {} shards in {} groups, safe with {} lying masters a region.\n\
+             {tolerance}\n\
              Copy it and the keys to the hosts, run `meridian {format}` once for each node,\n\
              then start every process. docs/deploy.md has the steps.",
             cluster.path.display(),

@@ -156,6 +156,13 @@ fn the_console_shows_a_booked_offset() {
 }
 
 #[test]
+fn the_console_says_why_a_master_waits() {
+    let cluster = Cluster::start();
+    crate::masters::block_disk(&cluster, "master0");
+    once_it_shows(&["master0 waits for its disk"], || cluster.console());
+}
+
+#[test]
 fn the_console_points_to_the_references_when_they_are_dead() {
     let mut cluster = Cluster::start();
     (0..3).for_each(|it| cluster.fleet.kill(&format!("reference{it}")).unwrap());

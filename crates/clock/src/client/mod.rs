@@ -177,6 +177,16 @@ impl Client {
         self.agreed.ok_or(ClockRefusal::Unsynchronised)?.read(now)
     }
 
+    /// An interval around the time of the masters' sources. Each master's own offset is taken from its own answer,
+    /// since liars may keep the masters' time and still misstate their sources.
+    pub fn source_time(&self, now: Monotonic) -> Result<Interval, ClockRefusal> {
+        self.read(now)?;
+        let heard = Vec::from_iter(self.sources.iter().filter_map(|it| it.source_time(now)));
+        let interval = agreed_by(self.options.liars.max(heard.len() / 2) + 1, &heard);
+        let interval = interval.ok_or(ClockRefusal::Unsynchronised)?;
+        Estimate { at: now, interval, drift: Drift::UNDER_MASTERS }.read(now)
+    }
+
     /// The newest agreement, however wide or old.
     pub fn agreed(&self) -> Option<Agreed> {
         self.agreed
@@ -321,7 +331,8 @@ impl Client {
         }
         let fresh = if self.needs_covers() { self.options.window() + FRESH } else { Span::MAX };
         if self.options.has_far_regions && self.needs_covers() && is_narrow(interval) {
-            self.recent.add(interval, now);
+            // The masters' covers allow for drift already. To allow for ours too would add 1.4 ms.
+            self.recent.add_with(Drift::NONE, interval, now);
         }
         let cover = self.recent.around(cover.hull(interval), now - APART_MAX - fresh, now);
         let stale_from = now + fresh;
@@ -354,10 +365,15 @@ impl Client {
         if self.options.has_far_regions {
             return covered;
         }
-        let covered = covered.widened(COVER_SPARED);
-        let strongly = by(strong, |[_, across_offsets, cover]| {
-            cover.widened(COVER_SPARED * -1).hull(across_offsets)
-        });
+        // Among three masters a strong quorum shares an honest one with any other quorum, so neither needs a margin.
+        let (covered, strongly) = if strong + time > self.sources.len() + self.options.liars {
+            (covered, by(strong, |[_, across_offsets, _]| across_offsets))
+        } else {
+            let spared = |[_, across_offsets, cover]: [Interval; 3]| {
+                cover.widened(COVER_SPARED * -1).hull(across_offsets)
+            };
+            (covered.widened(COVER_SPARED), by(strong, spared))
+        };
         strongly.map_or(covered, |it| Interval {
             earliest: it.earliest.max(covered.earliest),
             latest: it.latest.min(covered.latest),
