@@ -254,6 +254,17 @@ pub enum Fault {
         region: usize,
         master: usize,
     },
+    FreezeMaster {
+        region: usize,
+        master: usize,
+        length: Span,
+    },
+    /// The master hears nothing from its source.
+    LoseSource {
+        region: usize,
+        master: usize,
+        length: Span,
+    },
     BackUpMaster {
         region: usize,
         master: usize,
@@ -482,6 +493,12 @@ impl World {
                 self.restart_master(region, master, false, |it| {
                     std::mem::swap(&mut it.files, &mut it.other_files);
                 })
+            }
+            Fault::FreezeMaster { region, master, length } => {
+                self.freeze_master(region, master, length)
+            }
+            Fault::LoseSource { region, master, length } => {
+                self.master_host(region, master).source.lost_until = now + length;
             }
             Fault::BackUpMaster { region, master } => {
                 let host = self.master_host(region, master);

@@ -58,6 +58,14 @@ impl World {
         self.masters.inject(self.masters.host(region, place), fault.unwrap_or(Fault::Heal));
     }
 
+    /// Its process and its counter both stand still.
+    pub(super) fn freeze_master(&mut self, region: usize, place: usize, length: Span) {
+        let (raw, ends) = (self.masters_now().raw(), self.now + length);
+        let host = self.master_host(region, place);
+        host.oscillator.stall(raw, length);
+        host.paused_until = host.paused_until.max(ends);
+    }
+
     pub(super) fn restart_master(
         &mut self,
         region: usize,
