@@ -125,12 +125,11 @@ impl Master {
             let lag = unheard.ppm(2 * (DRIFT_PPM_MAX + SLEW_PPM));
             is_narrow(time).then(|| Witness { time, served_at: self.served_at(), lag })
         });
-        let is_ready = now >= self.quiet_from && (source.is_some() || !self.options.has_source);
-        let proposed = self.proposal.map(|it| it.time.project(now));
+        let proposed = self.proposal.map(|it| it.time).or(self.seconded).map(|it| it.project(now));
         Report {
             status: self.status(now),
             is_live: live.is_some(),
-            is_quiet: live.is_none() && is_ready,
+            is_quiet: live.is_none() && now >= self.quiet_from,
             has_served: self.has_served(),
             is_stepping: self.source.is_stepping(now),
             floor: self.floor(),

@@ -14,6 +14,7 @@
 mod answers;
 mod faults;
 mod line;
+mod mending;
 mod peers;
 mod saved;
 mod setting;
@@ -121,6 +122,8 @@ pub struct Master {
     /// If it has lost its line, it may set its clock from then on.
     quiet_from: Monotonic,
     proposal: Option<Proposal>,
+    /// Its peers' proposal to restart the time, while it can make none of its own.
+    seconded: Option<Estimate>,
     wish: Option<Estimate>,
     /// A floor at which it would restart the time, and since when.
     floor_wished: Option<(Timestamp, Monotonic)>,
@@ -169,6 +172,7 @@ impl Master {
             is_unsaved: false,
             quiet_from: if must_wait { now + QUIET } else { now },
             proposal: None,
+            seconded: None,
             wish: None,
             floor_wished: None,
             is_released: false,

@@ -5,6 +5,7 @@ use meridian_time::{Interval, Monotonic, Span};
 use super::source::UNSEEN_MAX;
 use super::{Master, NEAR, Peer, ask_status, is_near};
 use crate::agreement::{agreed_by, agreed_offset};
+use crate::estimate::gap;
 use crate::message::{Answer, Report};
 use crate::ntp::Reject;
 use crate::requests::{Requests, Trip};
@@ -16,6 +17,11 @@ const FRESH: Span = Span::from_secs(1);
 pub(super) const FRESH_FROM_AFAR: Span = Span::from_secs(3);
 /// A slower answer from our own region says too little of its clock.
 const ROUND_TRIP_MAX: Span = Span::from_millis(40);
+/// A peer that is this close cannot drift or slew out of reach within a few ticks.
+const TOGETHER: Span = Span::from_millis(2);
+/// In questions, since the counter is in doubt. Right clocks part by 0.4 ms in the first, and a source is heard within the second.
+const LEAP_SEEN: u32 = 3;
+const LEAP_KEPT: u32 = 10;
 
 #[derive(Debug)]
 pub(super) struct Link {
@@ -24,16 +30,39 @@ pub(super) struct Link {
     pub asked: Option<Monotonic>,
     pub is_due: bool,
     heard: Option<(Trip, Report)>,
+    /// How often it has been asked since it last was live and near our own clock.
+    asked_since_near: u32,
+    /// Whether it has then at once been far from that.
+    has_leapt: bool,
 }
 
 impl Link {
     pub fn new(peer: Peer) -> Self {
-        Self { peer, requests: Requests::default(), asked: None, is_due: false, heard: None }
+        Self {
+            peer,
+            requests: Requests::default(),
+            asked: None,
+            is_due: false,
+            heard: None,
+            asked_since_near: u32::MAX,
+            has_leapt: false,
+        }
     }
 
     pub fn request(&mut self, random: u64, now: Monotonic) -> Vec<u8> {
         (self.asked, self.is_due) = (Some(now), false);
+        self.asked_since_near = self.asked_since_near.saturating_add(1);
         ask_status(self.requests.open(random, now), self.peer.key.as_ref())
+    }
+
+    /// Its report, if its clock has just leapt away from ours.
+    pub fn leapt(&self, now: Monotonic) -> Option<Report> {
+        let is_news = self.has_leapt && self.asked_since_near <= LEAP_KEPT;
+        self.report(now, FRESH).filter(|it| is_news && it.is_live)
+    }
+
+    pub fn forget_leap(&mut self) {
+        (self.has_leapt, self.asked_since_near) = (false, u32::MAX);
     }
 
     /// With its intervals aged to `now`.
@@ -126,6 +155,7 @@ impl Master {
     pub(super) fn hear_peer(&mut self, datagram: &[u8], received: Monotonic) -> Result<(), Reject> {
         let nonce = datagram[1..].first_chunk().ok_or(Reject::Short)?;
         let (nonce, region) = (u64::from_le_bytes(*nonce), self.region());
+        let clock = self.live_line(received).and_then(|it| it.read(received));
         let link = self.links.iter_mut().find(|it| it.requests.is_open(nonce));
         let link = link.ok_or(Reject::Unsolicited)?;
         let Answer { held, report, .. } = signed::decode(ANSWER, datagram, link.peer.key.as_ref())?;
@@ -138,7 +168,16 @@ impl Master {
         let is_slow = link.peer.region == region && trip.on_the_way() > ROUND_TRIP_MAX;
         let is_overtaken = link.heard.is_some_and(|it| (trip.sent..received).contains(&it.0.sent));
         if !is_slow && !is_overtaken {
-            link.heard = Some((trip, report.map(|it| carry(it).unwrap_or(it))));
+            let report = report.map(|it| carry(it).unwrap_or(it));
+            link.heard = Some((trip, report));
+            let theirs = report.time.filter(|_| report.is_live && link.peer.region == region);
+            match theirs.zip(clock).map(|(a, b)| gap(a, b).map_or(Span::ZERO, Span::abs)) {
+                Some(apart) if apart <= TOGETHER => {
+                    (link.asked_since_near, link.has_leapt) = (0, false)
+                }
+                Some(apart) if apart > NEAR => link.has_leapt |= link.asked_since_near <= LEAP_SEEN,
+                _ => {}
+            }
         }
         Ok(())
     }

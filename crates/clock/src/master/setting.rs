@@ -11,7 +11,7 @@ use super::line::Line;
 use super::peers::Region;
 use super::source::UNSEEN_MAX;
 use super::{AHEAD, Master, NEAR, QUIET, Stage, is_near};
-use crate::agreement::agreed_offset;
+use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow, overlap};
 use crate::message::{Report, Witness};
 use crate::planted::Mistake;
@@ -73,6 +73,37 @@ impl Master {
         });
         self.stage = proposal.err().unwrap_or(Stage::NoQuorum);
         self.proposal = proposal.ok().or(self.proposal);
+        self.second(&regions[0], now);
+    }
+
+    /// A master whose source is lost or odd still has its disk. So it agrees to a restart that a quorum of its peers
+    /// has agreed to, and stands behind their one proposal if that is above its floor. It sets no clock by that.
+    fn second(&mut self, ours: &Region, now: Monotonic) {
+        let is_stuck =
+            matches!(self.stage, Stage::NoSource | Stage::NoQuorum) && self.proposal.is_none();
+        self.seconded
+            .take_if(|it| !is_stuck || !(Span::ZERO..PROPOSAL_KEPT).contains(&(now - it.at)));
+        if !is_stuck || !self.options.has_source || ours.live().next().is_some() {
+            return;
+        }
+        let peers = ours.reports.split_last().map_or(&[][..], |it| it.1);
+        let agreed =
+            Vec::from_iter(peers.iter().filter(|it| it.is_quiet && it.restarted >= self.floor()));
+        let restarted = agreed.iter().map(|it| it.restarted).min();
+        let Some(restarted) = restarted.filter(|_| agreed.len() >= ours.quorums.time) else {
+            return;
+        };
+        if self.restarted < restarted {
+            (self.restarted, self.is_unsaved) = (restarted, true);
+        }
+        let wished = Vec::from_iter(agreed.iter().filter_map(|it| it.wish.and(it.time)));
+        let time = agreed_by(ours.quorums.time, &wished).filter(|&it| {
+            it.width() < NEAR * 4
+                && it.middle() >= self.floor()
+                && self.seconded.is_none_or(|old| is_near(old.project(now), it))
+        });
+        let time = time.map(|interval| Estimate { at: now, interval, drift: Drift::UNDER_MASTERS });
+        self.seconded = time.or(self.seconded);
     }
 
     fn set_clock(&mut self, proposal: Proposal, now: Monotonic) {
@@ -133,7 +164,7 @@ impl Master {
             Err(Stage::NoQuorum)
         } else {
             match self.agree_to_restart(ours, far) {
-                Ok(floor) => self.restart(ours, floor?, system, now),
+                Ok(floor) => self.restart(ours, far, floor?, system, now),
                 // A witness that we had no reason to expect may have a broken counter. Without sources nothing can check it.
                 Err(stage) => {
                     witness.filter(|_| !self.options.has_source).map(|it| it.0).ok_or(stage)
@@ -240,6 +271,7 @@ impl Master {
     fn restart(
         &mut self,
         ours: &Region,
+        far: &[Region],
         floor: Timestamp,
         system: Timestamp,
         now: Monotonic,
@@ -254,6 +286,11 @@ impl Master {
             own
         } else if by <= wait_max {
             return Err(Stage::BelowFloor { by });
+        } else if let Some(first) =
+            far.first().filter(|it| it.number < ours.number && !self.is_released)
+        {
+            // Regions that each began at the floor would be as far apart as their starts.
+            return Err(Stage::WaitsForRegion { region: first.number });
         } else {
             self.floor_wished.take_if(|it| it.0 != floor || it.1 > now);
             Interval::point(floor + (now - self.floor_wished.get_or_insert((floor, now)).1))

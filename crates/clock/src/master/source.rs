@@ -84,6 +84,16 @@ impl Source {
         (self.offset, self.others) = (offset, (offset - below, offset + above));
     }
 
+    /// It keeps only the newest sample, since the counter has carried the earlier ones wrongly.
+    pub fn after_a_fault(old: &Self, offset: Span, spread: (Span, Span), now: Monotonic) -> Self {
+        let mut new = Self::default();
+        new.set_offset(offset, spread);
+        if let Some(known) = old.known {
+            new.hear(Estimate { at: now, interval: known.project(now), ..known }, None);
+        }
+        new
+    }
+
     pub fn spread(&self) -> (Span, Span) {
         (self.offset - self.others.0, self.others.1 - self.offset)
     }

@@ -23,6 +23,10 @@ const SAVING: Span = Span::from_secs(1);
 impl Master {
     pub(super) fn steer(&mut self, line: Line, regions: &[Region], elapsed: Span, now: Monotonic) {
         let (ours, Some(clock)) = (&regions[0], line.read(now)) else { return };
+        if self.may_mend_clock(ours, now) {
+            self.mend_clock(ours, now);
+            return;
+        }
         let quorum = ours.time();
         if quorum.is_some_and(|it| !is_near(it, self.interval(clock, now))) {
             return self.drop_clock(now);
