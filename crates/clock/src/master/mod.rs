@@ -265,6 +265,8 @@ impl Master {
         }
         let (clock, offset) = (self.line.and_then(|it| it.read(now)), self.source.offset);
         let step = self.source.hear(Estimate { at: now, interval, ..sample }, clock);
+        // A proposal from before the step would undo its booking.
+        self.proposal.take_if(|_| step.is_some());
         if let Some((step, clock)) =
             step.zip(clock).filter(|_| self.planted.is(Mistake::FollowsSteps))
         {

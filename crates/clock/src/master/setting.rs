@@ -286,9 +286,9 @@ impl Master {
             own
         } else if by <= wait_max {
             return Err(Stage::BelowFloor { by });
-        } else if let Some(first) =
-            far.first().filter(|it| it.number < ours.number && !self.is_released)
-        {
+        } else if let Some(first) = far.iter().find(|it| {
+            it.number < ours.number && (!self.is_released || it.reports.len() >= it.quorums.time)
+        }) {
             // Regions that each began at the floor would be as far apart as their starts.
             return Err(Stage::WaitsForRegion { region: first.number });
         } else {
@@ -316,9 +316,10 @@ impl Master {
     }
 }
 
-/// If so many have lost their disks, or all are there, nothing is gained by waiting.
+/// An empty disk may be the one old disk. If a quorum has lost their disks, or all are there, nothing is gained by waiting.
 fn is_enough_to_restart(region: &Region, counts: &dyn Fn(&Report) -> bool) -> bool {
-    region.count(|it| counts(it) && it.has_served) >= region.quorums.restart
+    let served = region.count(|it| counts(it) && it.has_served);
+    region.count(counts).min(served + 1) >= region.quorums.restart
         || region.count(|it| counts(it) && !it.has_served) >= region.quorums.time
         || region.count(counts) == region.size
 }

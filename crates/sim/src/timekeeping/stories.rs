@@ -321,6 +321,45 @@ fn a_spell_of_slow_answers_from_the_sources_costs_no_more_than_none() -> Ending 
     Ok(())
 }
 
+/// Region 1 takes its time from region 0, whose sources step a minute later.
+#[test]
+fn a_step_just_as_a_region_sets_its_clocks_is_not_lost() -> Ending {
+    for at in (10_400..10_900).step_by(10) {
+        let mut run = begin(2, true, None)?;
+        run.masters.layout.source_poll = millis(1);
+        run.masters.hosts[5..].iter_mut().for_each(|it| it.paused_until = START + secs(20));
+        run.run_for(START + secs(20) - run.now())?;
+        run.reboot(5..10);
+        run.run_for(millis(at))?;
+        let is_set = |run: &Run, it| matches!(run.stage(it), Stage::Saving | Stage::Serving);
+        run.step_sources(5..10, millis(-25));
+        run.run_for(millis(500))?;
+        for host in (5..10).filter(|&it| is_set(&run, it)) {
+            let offset = run.masters.status(host).unwrap().offset;
+            assert!(offset > millis(24), "after {at} ms, master {host} has booked {offset}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn released_regions_restart_one_time_above_their_sources() -> Ending {
+    for apart in [0, 10, 20, 200] {
+        let mut run = begin(3, true, None)?;
+        (0..15).for_each(|it| run.masters.reboot(it));
+        run.step_sources(0..15, secs(-3_600));
+        run.reboot(0..10);
+        run.run_for(secs(20))?;
+        for hosts in [0..5, 5..10] {
+            run.masters.hosts[hosts].iter_mut().for_each(|it| it.logic.as_mut().unwrap().release());
+            run.run_for(millis(apart))?;
+        }
+        run.run_for(secs(20))?;
+        assert!((run.offset() - run.read(3).expect("it serves").offset).abs() < millis(1));
+    }
+    Ok(())
+}
+
 #[test]
 fn a_master_whose_counter_jumps_is_back_within_15_s() -> Ending {
     for (has_sources, by) in
