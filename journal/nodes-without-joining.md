@@ -56,3 +56,17 @@ The strong quorum makes all that needless while the masters are well. In one reg
 We first thought that this settled it. Then a test on real processes showed that one bad master of three took a lone payment from 2.7 to 10.9 ms, where 0.4.0 took 4.6. The smaller quorum paid the cover and a margin of 3 ms at each end.
 Among three masters that margin is needless, since all three share an honest master with any two. Without it the simulator's payment takes 7.2 ms and not 13.4, with counters at the edge of their drift.
 Two bad masters of five still pay the margin, which is a known issue. Dropping the cover among three nodes would mend both cases for small clusters, and is the next step.
+
+## Faults of the masters' own hosts
+
+Tests on real processes found four cases that 0.4.0 survived and the new masters did not. `tests/clocks/masters_hosts.rs` has them all.
+
+| the case | what happened | now |
+|---|---|---|
+| Three masters are frozen for 100 ms, 3 s apart. | Each took its freeze for a step of its source, and fell silent for 10 s. The time ended 90 ms wrong. | No honest clock leaps. So a master whose peers all leap away at once sets its clock by them, with no silence. |
+| A power cut, while one of three sources is down or wrong. | A restart needs all three masters, and one with no source took no part. | It seconds its peers' proposal, since only its disk is needed. It sets no clock by that. |
+| Two regions begin at a floor while they do not hear each other. | Each began at the floor, a second apart, for good. | Only the first region begins at a floor. |
+| A master is frozen while `liars` others are dead. | The time stops until an operator releases the masters. | Open. |
+
+In the last case the frozen master could follow its peer, whose leap equals its source's step. But a liar can leap along with a true step, while the dead masters are only cut off and serve the old time with it.
+That would trade a stop for a wrong order, so we left the stop.

@@ -48,13 +48,14 @@ fn known_bug_a_master_that_is_frozen_beside_dead_ones_stops_the_time() {
     }
 }
 
+/// The frozen one's cover holds its wrong time for 7.5 s more.
 #[test]
 fn a_release_ends_the_stop_after_a_freeze_beside_dead_masters() -> Result<(), Violation> {
     for (liars, length) in [(1, 200), (2, 200), (1, 3_000)] {
         let mut bank = frozen_beside_dead_masters(liars, ms(length))?;
         bank.world.run_for(ms(20_000))?;
         bank.world.inject(Fault::ReleaseMasters);
-        assert!(longest_wait(&mut bank, ms(10_000))? < ms(3_000), "{liars}, {length}");
+        assert!(longest_wait(&mut bank, ms(10_000))? < ms(9_000), "{liars}, {length}");
     }
     Ok(())
 }
