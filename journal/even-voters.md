@@ -40,8 +40,36 @@ The decision is one pure function, `verdict::judge`, and a unit test tries every
 
 Five voters could use it too. They were left as they are.
 
+## What they cost, and the default
+
+Real processes ran `peak` at 10,000/s over 100,000 wallets, with one lane a node, three times each in turn. No request was missed, and no answer was wrong. These are ranges for each transfer, over all nodes.
+
+| nodes, regions | replicas | bytes to peers | bytes of log | syncs | µs of CPU |
+|---|---|---|---|---|---|
+| 4, 1 | 3 | 474 to 527 | 285 to 296 | 0.08 to 0.11 | 150 to 153 |
+| 4, 1 | 4 | 620 to 650 | 381 to 388 | 0.08 to 0.10 | 150 to 157 |
+| 6, 3 | 3 | 581 to 615 | 270 to 274 | 0.14 to 0.15 | 244 to 267 |
+| 6, 3 | 4 | 747 to 793 | 360 to 364 | 0.13 to 0.14 | 254 to 261 |
+| 6, 3 | 6 | 1,261 to 1,313 | 556 to 563 | 0.10 to 0.15 | 235 to 270 |
+
+That was a debug build on four cores of a crowded machine, so its CPU says little. The simulator prices the work (`sim --load peak --lanes 2 --replicas N`, one seed, regions 60 ms apart, before the masters had ceilings):
+
+| nodes, regions | rate | replicas | cores | transfers, p50 / p99 ms | reads, p99 ms |
+|---|---|---|---|---|---|
+| 4, 1 | 10,000 | 3, 4 | 4.2, 4.4 | 6.5 / 7.7, 6.7 / 7.8 | 7.5, 7.7 |
+| 4, 1 | 120,000 | 3, 4 | 4.3, 4.7 | 7.9 / 9.8, 7.5 / 9.8 | 9.5, 9.5 |
+| 4, 1 | 400,000 | 3, 4 | 8.5, 9.4 | 9.9 / 15.9, 9.7 / 15.8 | 15.6, 15.8 |
+| 6, 3 | 10,000 | 3, 4, 6 | 6.5, 6.8, 7.4 | 64.0 / 66.2, 64.4 / 66.6, 65.1 / 67.2 | 95, 122, 123 |
+| 6, 3 | 120,000 | 3, 4, 6 | 7.4, 8.0, 9.1 | 96.9 / 100, 96.6 / 100, 97.4 / 101 | 174, 154, 156 |
+
+Across regions the transfers are those between two regions. The reads' p99 there differs both ways, and I did not find out why.
+
+**`init` takes four for four or more machines in one region.** That costs a third more memory, disk and traffic, up to a tenth more CPU, and no latency. It ends a way to lose transfers, and the commonest wait for an operator.
+**Across regions it keeps three.** Four would stop with the loss of a region, which three survive. Six double the memory, the disk and the traffic between regions, so that is left to the operator, and `init` says what three give up. `up` keeps three, since its machines are one.
+
 ## What is left
 
+- **The time needs four masters in every region** to restart beside a dead one. With two or three, one dead machine stops all regions after a power cut, although every group has a leader. A master with an empty disk does not count either.
 - **A restored leader can split its followers.** If no nonce stops it, it gives a second entry to the follower that missed the first. With the fourth voter dead, either entry may have had a quorum, and the group waits for that voter. Nothing is lost, and a write-off says that it may lose transfers. The leader could settle it by saving what it knew to be committed as it exits, but followers would then have to give up an entry on its word.
 - **A power cut that kills two of six machines waits,** because the census misses under a third of them. To let it miss two, a move would have to wait for five of the six, and two dead machines could never be replaced.
 - **Three written-off voters of four no longer have to hear the survivor.** They see what a power cut that killed it would show. Only the masters' memory stops them.

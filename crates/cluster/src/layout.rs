@@ -58,6 +58,13 @@ pub fn default_groups(shards: u32, nodes: u32, lanes: u16, regions: u32) -> u32 
     shards.min((u32::from(each) * nodes).next_multiple_of(regions.max(1)))
 }
 
+/// For a cluster on real hosts. A fourth replica costs a third more memory and disk, and no latency. Across regions it
+/// would take six, which cost double. See journal/even-voters.md.
+pub fn default_replicas(nodes: &[Node]) -> u32 {
+    let machines = std::collections::BTreeSet::from_iter(nodes.iter().map(|it| &it.machine));
+    if machines.len() >= 4 && nodes.iter().all(|it| it.region == 0) { 4 } else { 3 }
+}
+
 /// For a cluster on real hosts, which may grow tenfold and still give each node a group to lead. Twelve also
 /// share out evenly over 1, 2, 3, 4 or 6 lanes.
 pub fn groups_to_grow(nodes: u32, regions: u32) -> u32 {

@@ -16,6 +16,8 @@ pub struct Tolerance {
     pub machines_down: usize,
     /// With no operator, also if another machine returns on an old disk.
     pub power_cut_with_a_dead_machine: bool,
+    /// The regions that cannot restart the time without one of their masters, which rules that out.
+    pub regions_short_of_masters: Vec<u16>,
     /// Whether one machine's memory can be put back with no signal, and nothing be lost.
     pub unsignalled_restore: bool,
     /// Empty if there is only one.
@@ -32,7 +34,8 @@ pub struct RegionLoss {
 }
 
 impl ClusterFile {
-    pub fn tolerance(&self) -> Tolerance {
+    /// `to_restart` says how many of so many masters must be up after a power cut.
+    pub fn tolerance(&self, to_restart: impl Fn(usize) -> usize) -> Tolerance {
         let (topology, quorums) = (self.topology(), self.quorums());
         let (wanted, quorum) = (quorums.wanted(), quorums.size(quorums.wanted()));
         let info = |node: &NodeId| -> &NodeInfo { &topology.nodes[usize::from(*node)] };
@@ -59,11 +62,17 @@ impl ClusterFile {
             }
         };
         let regions = BTreeSet::from_iter(self.active_nodes().map(|it| it.1.region));
+        let needs_all = |&region: &u16| {
+            let masters = self.masters_to_ask(region).count();
+            to_restart(masters) >= masters
+        };
+        let regions_short_of_masters = Vec::from_iter(regions.iter().copied().filter(needs_all));
         Tolerance {
             replicas: self.replicas,
             quorum,
             machines_down: (1..wanted).take_while(bears).count(),
-            power_cut_with_a_dead_machine: has_overlap,
+            power_cut_with_a_dead_machine: has_overlap && regions_short_of_masters.is_empty(),
+            regions_short_of_masters,
             unsignalled_restore: has_overlap,
             regions: regions.iter().copied().filter(|_| regions.len() > 1).map(loss_of).collect(),
         }
@@ -87,17 +96,23 @@ impl fmt::Display for Tolerance {
             ),
             1 => write!(
                 f,
-                "Each group needs {quorum} of its {replicas} replicas, so payments go on with any one machine down."
+                "Each group needs {quorum} of its {replicas} replicas, so all go on with any one machine down."
             ),
             down => write!(
                 f,
-                "Each group needs {quorum} of its {replicas} replicas, so payments go on with any {down} machines down."
+                "Each group needs {quorum} of its {replicas} replicas, so all go on with any {down} machines down."
             ),
         }?;
         f.write_str(match self.power_cut_with_a_dead_machine {
             true => "\nA power cut that kills one machine needs no operator, even if another returns on an old disk.",
-            false => "\nA power cut that kills one machine can need an operator. With 4 or 6 replicas, each on its own machine, it does not.",
+            false => "\nA power cut that kills one machine can need an operator.",
         })?;
+        if !self.unsignalled_restore {
+            f.write_str(" To avoid that, give each group 4 or 6 replicas on separate machines.")?;
+        }
+        for region in &self.regions_short_of_masters {
+            write!(f, " Region {region} would need masters on more machines.")?;
+        }
         f.write_str(match self.unsignalled_restore {
             true => "\nNothing is lost if one machine is put back to a snapshot of its memory with no signal.",
             false => "\nTransfers can be lost if a machine is put back to a snapshot of its memory with no signal.",

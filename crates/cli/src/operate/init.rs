@@ -205,11 +205,8 @@ pub fn run(args: Args) -> Result<()> {
     let last_region = nodes.iter().map(|node| node.region).max().unwrap_or(0);
     let masters_in = |region| masters.iter().filter(|master| master.region == region).count();
     let fewest = (0..=last_region).map(masters_in).filter(|&it| it > 0).min();
-    let mut shape = args.shape.shape_to_grow(
-        u32::from(last_region) + 1,
-        fewest.map(|it| it as u32),
-        nodes.len() as u32,
-    );
+    let mut shape =
+        args.shape.shape_to_grow(u32::from(last_region) + 1, fewest.map(|it| it as u32), &nodes);
     shape.settings.allow_faults = args.allow_faults;
     shape.settings.restores = args.restores;
     let mut cluster = ClusterFile::found(&args.dir, shape, references, masters, nodes);
@@ -240,7 +237,10 @@ pub fn run(args: Args) -> Result<()> {
              machines, add `restores` to the file's [settings]: see docs/deploy.md."
         );
     }
-    let tolerance = cluster.tolerance();
+    let tolerance = cluster.tolerance(|masters| {
+        let quorums = meridian_timekeeper::Quorums::new(masters, cluster.settings.liars as usize);
+        quorums.restart.max(quorums.strong)
+    });
     let report = json!({ "cluster": cluster.path, "id": cluster.id, "survives": tolerance });
     args.output.print(&report, |_| {
         format!(

@@ -1,6 +1,6 @@
 //! The flags that `up` and `init` share: the choices that a new cluster makes.
 
-use meridian_cluster::{ClusterFile, Settings, Shape, groups_to_grow};
+use meridian_cluster::{ClusterFile, Node, Settings, Shape, default_replicas, groups_to_grow};
 use meridian_model::CommitWait;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
@@ -13,7 +13,8 @@ pub struct ShapeArgs {
     /// [default: for each node, 4 to 6 with `up`, by its lanes, and 12 with `init`]
     #[arg(long)]
     groups: Option<u32>,
-    /// Copies of each group: 1, or 3 to 7. With 4 or 6, a power cut that kills a machine needs no operator. [default: 3]
+    /// Copies of each group: 1, or 3 to 7. With 4 or 6, a power cut that kills a machine needs no operator.
+    /// [default: 3, but 4 with `init` for four or more machines in one region]
     #[arg(long)]
     replicas: Option<u32>,
     /// Whose clocks must have passed a timestamp before it is confirmed.
@@ -62,8 +63,10 @@ impl ShapeArgs {
     }
 
     /// The same with `init`'s defaults, which leave `nodes` room to grow.
-    pub fn shape_to_grow(&self, regions: u32, masters: Option<u32>, nodes: u32) -> Shape {
-        let (shape, ample) = (self.shape(regions, masters), groups_to_grow(nodes, regions));
+    pub fn shape_to_grow(&self, regions: u32, masters: Option<u32>, nodes: &[Node]) -> Shape {
+        let replicas = self.replicas.unwrap_or(default_replicas(nodes));
+        let shape = Shape { replicas, ..self.shape(regions, masters) };
+        let ample = groups_to_grow(nodes.len() as u32, regions);
         if self.groups.is_some() {
             return shape;
         }

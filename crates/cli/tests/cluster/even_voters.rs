@@ -7,14 +7,16 @@ use meridian_cluster::LocalLayout;
 use meridian_fleet::{Goal, disk};
 
 use crate::harness::{Cluster, assert_sound, meridian, small};
+use crate::masters::power_off;
 
 const WALLETS: u64 = 40;
 
-/// Every group is on every node.
+/// Every group is on every node. Four nodes run their own masters. Six have four in each region.
 fn begin(replicas: u16) -> Cluster {
     let mut layout = LocalLayout { nodes: replicas, lanes: 1, ..small() };
     (layout.shape.replicas, layout.shape.regions) =
         (replicas.into(), if replicas == 6 { 3 } else { 1 });
+    (layout.masters, layout.shape.settings.liars) = (if replicas == 6 { 4 } else { 0 }, 1);
     let cluster = Cluster::start_with(&layout);
     cluster.open(WALLETS, 100);
     cluster.fleet.wait_for(Goal::Whole).unwrap();
@@ -51,16 +53,22 @@ fn a_power_cut_that_one_machine_does_not_survive_ends_by_itself_beside_an_old_or
         cluster.fleet.pause("node1").unwrap();
         let (folder, copy) = copy_folder(&cluster);
         cluster.fleet.resume("node1").unwrap();
+        let file = cluster.fleet.cluster().clone();
+        let ceiling =
+            file.ceiling_path(&file.masters_in(file.nodes[1].region).nth(1).unwrap().name);
+        let old_ceiling = std::fs::read(&ceiling).unwrap();
         laggards(replicas).iter().for_each(|name| cluster.fleet.kill(name).unwrap());
         collect(&cluster, 1);
         cluster.fleet.kill_all().unwrap();
+        file.masters.iter().for_each(|it| power_off(&mut cluster, &it.name));
+        std::fs::write(ceiling, old_ceiling).unwrap();
         if is_empty { disk::erase(&folder) } else { disk::copy(&copy, &folder) }.unwrap();
-        for name in cluster.fleet.names().iter().filter(|&it| it != "node0") {
+        for name in cluster.fleet.names().iter().filter(|&it| it != "node0" && it != "master0") {
             cluster.fleet.start(name).unwrap();
         }
         assert_collected(&cluster, 1);
         collect(&cluster, 2);
-        cluster.fleet.start("node0").unwrap();
+        cluster.fleet.start_missing().unwrap();
         cluster.fleet.wait_for(Goal::Whole).unwrap();
         assert_collected(&cluster, 2);
     }
@@ -146,6 +154,33 @@ fn a_dead_voter_of_four_is_replaced_under_load() {
     cluster.fleet.reload().unwrap();
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     assert_sound(traffic);
+}
+
+#[test]
+fn init_gives_four_machines_of_one_region_four_replicas_and_says_what_each_shape_survives() {
+    // Machines, regions, flags, and then the replicas and whether a power cut may kill one machine.
+    let cases = [
+        (3, 1, "", 3, false),
+        (4, 1, "", 4, true),
+        (4, 1, "--replicas 3", 3, false),
+        (6, 3, "", 3, false),
+        (6, 3, "--replicas 6", 6, false),
+        (12, 3, "--replicas 6", 6, true),
+    ];
+    for (machines, regions, flags, replicas, bears_it) in cases {
+        let (folder, liars) = (tempfile::tempdir().unwrap(), (machines / regions - 1) / 2);
+        let node =
+            |it| format!("node db{it}.example region={} follows=ntp.example\n", it % regions);
+        let (dir, hosts) = (folder.path().display(), String::from_iter((0..machines).map(node)));
+        std::fs::write(folder.path().join("hosts"), hosts).unwrap();
+        let report = meridian(&format!(
+            "init --dir {dir}/new --hosts {dir}/hosts --liars {liars} --json {flags}"
+        ))
+        .json();
+        let survives = &report["survives"];
+        assert_eq!(survives["replicas"], replicas, "{report}");
+        assert_eq!(survives["power_cut_with_a_dead_machine"], bears_it, "{report}");
+    }
 }
 
 #[test]

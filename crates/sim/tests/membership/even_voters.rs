@@ -7,26 +7,38 @@ use meridian_time::Span;
 
 use crate::story::*;
 
+/// A dead machine's master stays down for longer than a story waits for the group to serve.
+const DEAD_FOR: Span = secs(50);
 const LOSSES: [Loss; 3] = [Loss::Unsynced, Loss::SinceBackup, Loss::Everything];
 
+/// A region has four masters, of which the first are on its first nodes' machines.
 fn four(nodes: u16) -> Shape {
-    Shape { nodes, replicas: 4, groups: 1, ..Shape::default() }
+    Shape { nodes, replicas: 4, groups: 1, liars: 1, more_masters: 1, ..Shape::default() }
 }
 
 /// Two in each of three regions. Wallet 3 is in group 0.
 fn six(nodes: u16) -> Shape {
-    Shape { regions: 3, nodes, replicas: 6, groups: 3, ..Shape::default() }
+    Shape { regions: 3, nodes, replicas: 6, groups: 3, ..four(nodes) }
 }
 
 fn begin(shape: Shape) -> Result<Story, Violation> {
     let mut story = Story::begin_in(shape, Options::default())?;
     story.world.node_ids().for_each(|node| story.then(Fault::BackUp { node }));
+    for (region, master, _) in story.masters() {
+        story.then(Fault::BackUpMaster { region, master });
+    }
     Ok(story)
 }
 
 impl Story {
     fn homes(&self) -> Vec<NodeId> {
         self.world.topology().placement[0].wanted.clone()
+    }
+
+    /// Each with its region, its place there, and the node whose machine it shares, if there is such a node.
+    fn masters(&self) -> Vec<(usize, usize, NodeId)> {
+        let regions = self.world.topology().sharding.regions as usize;
+        (0..4 * regions).map(|it| (it % regions, it / regions, it as NodeId)).collect()
     }
 
     fn voters_now(&self) -> Vec<NodeId> {
@@ -49,6 +61,14 @@ impl Story {
     fn lose_power(&mut self, dead: &[NodeId], (old, loss): (NodeId, Loss)) -> Ending {
         self.world.node_ids().for_each(|node| self.stop(node));
         self.then(Fault::Mend);
+        for (region, master, node) in self.masters() {
+            if node == old && loss != Loss::Unsynced {
+                self.then(Fault::RestoreMaster { region, master });
+            }
+            self.then(Fault::RestartMaster { region, master, reboots: true });
+            let length = if dead.contains(&node) { DEAD_FOR } else { secs(3) };
+            self.then(Fault::Master { region, master, fault: None, length });
+        }
         self.wait(secs(3))?;
         for node in self.world.node_ids().filter(|it| !dead.contains(it)) {
             self.then(Fault::Start { node, loss: if node == old { loss } else { Loss::Unsynced } });
@@ -61,7 +81,10 @@ impl Story {
         let is_led = |it: &Self| {
             (0..it.world.topology().sharding.groups).all(|id| it.world.leader_of(id).is_some())
         };
-        Ok(self.wait_until(secs(10), is_led)?
+        let is_led = self.wait_until(secs(20), is_led)?;
+        // Its own clock may be set a poll later than the leader's.
+        self.wait(secs(1))?;
+        Ok(is_led
             && self.pay_from(node, (2, 3), secs(5))?
             && self.pay_from(node, (2, 1), secs(5))?)
     }
@@ -73,7 +96,7 @@ impl Story {
                 self.start(node);
             }
         }
-        self.wait(secs(30))?;
+        self.wait(DEAD_FOR + secs(20))?;
         self.read(self.homes()[0]);
         self.wait(secs(1))?;
         assert_eq!(self.world.unsettled(), None);
@@ -109,6 +132,18 @@ fn a_power_cut_that_one_machine_does_not_survive_ends_by_itself_beside_an_old_di
     Ok(())
 }
 
+/// The group recovers. But the master that has lost its file does not count towards the three that restart the time.
+#[test]
+#[should_panic(expected = "the time waits for an operator")]
+fn known_bug_a_power_cut_that_kills_one_master_and_empties_another_stops_the_time() {
+    let mut story = begin(four(4)).unwrap();
+    let [a, b, _, d] = story.nodes();
+    story.pay_without(&[d]).unwrap();
+    story.then(Fault::WipeMaster { region: 0, master: b.into() });
+    story.lose_power(&[a], (b, Loss::Unsynced)).unwrap();
+    assert!(story.spends_what_was_paid(d).unwrap(), "the time waits for an operator");
+}
+
 #[test]
 fn a_voter_reboots_on_any_disk_a_moment_after_as_many_have_died_as_the_group_bears() -> Ending {
     for (shape, loss) in [four(4), six(6)].into_iter().flat_map(|it| LOSSES.map(|loss| (it, loss)))
@@ -139,6 +174,7 @@ fn half_of_the_voters_wait_for_one_more() -> Ending {
         let it = story.replica(node).unwrap();
         assert!(it.role == Role::Recovering && it.waiting_for.contains(&c), "{it:?}");
     }
+    story.wait(DEAD_FOR)?;
     story.start(c);
     assert!(story.spends_what_was_paid(d)?);
     story.end_unaided()
@@ -236,8 +272,7 @@ fn quick_to_heal(shape: Shape) -> Shape {
 }
 
 #[test]
-fn a_healed_group_elects_a_leader_after_a_power_cut_that_a_second_machine_does_not_survive()
--> Ending {
+fn a_healed_group_bears_a_power_cut_that_a_second_machine_does_not_survive() -> Ending {
     let mut story = begin(quick_to_heal(four(7)))?;
     let [a, b, c, d] = story.nodes();
     story.stop(d);
@@ -245,8 +280,11 @@ fn a_healed_group_elects_a_leader_after_a_power_cut_that_a_second_machine_does_n
     let stand_in = story.voters_now().into_iter().find(|it| ![a, b, c].contains(it)).unwrap();
     assert!(stand_in != d && story.voters_now().len() == 4);
     assert!(story.pay(a, 2, secs(1))?);
-    story.lose_power(&[a, d], (b, Loss::Unsynced))?;
-    assert!(story.wait_until(secs(10), |it| it.replica(c).is_some_and(|it| it.leader.is_some()))?);
+    for node in [a, b, c, stand_in] {
+        story.restart(node, Loss::Unsynced);
+    }
+    story.stop(a);
+    assert!(story.spends_what_was_paid(c)?);
     story.end_unaided()
 }
 
