@@ -11,12 +11,17 @@ use crate::masters::power_off;
 
 const WALLETS: u64 = 40;
 
-/// Every group is on every node. Four nodes run their own masters. Six have four in each region.
+/// Four nodes run their own masters. Six have four in each region.
 fn begin(replicas: u16) -> Cluster {
+    begin_with(replicas, if replicas == 6 { 4 } else { 0 })
+}
+
+/// Every group is on every node.
+fn begin_with(replicas: u16, masters: u16) -> Cluster {
     let mut layout = LocalLayout { nodes: replicas, lanes: 1, ..small() };
     (layout.shape.replicas, layout.shape.regions) =
         (replicas.into(), if replicas == 6 { 3 } else { 1 });
-    (layout.masters, layout.shape.settings.liars) = (if replicas == 6 { 4 } else { 0 }, 1);
+    (layout.masters, layout.shape.settings.liars) = (masters, 1);
     let cluster = Cluster::start_with(&layout);
     cluster.open(WALLETS, 100);
     cluster.fleet.wait_for(Goal::Whole).unwrap();
@@ -48,20 +53,21 @@ fn copy_folder(cluster: &Cluster) -> (PathBuf, PathBuf) {
 
 #[test]
 fn a_power_cut_that_one_machine_does_not_survive_ends_by_itself_beside_an_old_or_empty_disk() {
-    for (replicas, is_empty) in [(4, false), (4, true), (6, false), (6, true)] {
-        let mut cluster = begin(replicas);
+    for (replicas, masters, is_empty) in [(4, 0, false), (4, 4, true), (6, 4, false), (6, 4, true)]
+    {
+        let mut cluster = begin_with(replicas, masters);
         cluster.fleet.pause("node1").unwrap();
         let (folder, copy) = copy_folder(&cluster);
         cluster.fleet.resume("node1").unwrap();
         let file = cluster.fleet.cluster().clone();
-        let ceiling =
-            file.ceiling_path(&file.masters_in(file.nodes[1].region).nth(1).unwrap().name);
-        let old_ceiling = std::fs::read(&ceiling).unwrap();
+        let master = file.masters_in(file.nodes[1].region).nth(1).filter(|it| !it.is_in_node);
+        let ceiling = master.map(|it| file.ceiling_path(&it.name));
+        let ceiling = ceiling.map(|path| (std::fs::read(&path).unwrap(), path));
         laggards(replicas).iter().for_each(|name| cluster.fleet.kill(name).unwrap());
         collect(&cluster, 1);
         cluster.fleet.kill_all().unwrap();
         file.masters.iter().for_each(|it| power_off(&mut cluster, &it.name));
-        std::fs::write(ceiling, old_ceiling).unwrap();
+        ceiling.into_iter().for_each(|(old, path)| std::fs::write(path, old).unwrap());
         if is_empty { disk::erase(&folder) } else { disk::copy(&copy, &folder) }.unwrap();
         for name in cluster.fleet.names().iter().filter(|&it| it != "node0" && it != "master0") {
             cluster.fleet.start(name).unwrap();
