@@ -27,6 +27,7 @@ No cover may ever be below an earlier one. `models/restart.pml` has the quorum f
 | A clock that has run on is always worth following. | Its counter had stalled for a second, which it had booked as a step. | It must be borne out by others, or by the follower's own offset. Following it as a last resort misordered by 204 ms beside a partition, so that now waits for an operator. |
 | A region may take another's offset at any moment. | Its own source stepped just before or after, and the regions stayed 23 ms apart. | No clock is set from afar or restarted within 8.6 s of a step. |
 | A master that sets its clock starts with no doubts. | A quorum of such masters forgot that another region might have missed the step. | It takes over the doubts of those whom it follows. |
+| A proposal may be taken whatever has happened since it was made. | A step came in the 15 ms between, and the proposal undid its booking. One seed in 4,000 misordered. | A step voids the proposal. |
 | A fixed margin of 2 ms covers how far masters slew apart. | Spin found two unseen steps and a deaf node that need more. | Covers hold the sources' recent past, and a deaf node adds 40 ms at each end. |
 | The intersection of all of a source's samples is the best interval. | After an unseen step it kept the old end for good, and missed the source by up to 7 ms. | The intersection only detects steps. The answer goes by one sample. |
 

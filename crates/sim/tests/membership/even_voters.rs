@@ -132,10 +132,8 @@ fn a_power_cut_that_one_machine_does_not_survive_ends_by_itself_beside_an_old_di
     Ok(())
 }
 
-/// The group recovers. But the master that has lost its file does not count towards the three that restart the time.
 #[test]
-#[should_panic(expected = "the time waits for an operator")]
-fn known_bug_a_power_cut_that_kills_one_master_and_empties_another_stops_the_time() {
+fn the_time_outlasts_a_power_cut_that_kills_one_master_and_empties_another() {
     let mut story = begin(four(4)).unwrap();
     let [a, b, _, d] = story.nodes();
     story.pay_without(&[d]).unwrap();
