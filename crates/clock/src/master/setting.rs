@@ -246,7 +246,15 @@ impl Master {
         if self.is_released || reports().all(|it| !it.has_served) {
             return Ok(Ok(floor));
         }
-        if let Some(region) = regions().find(|it| it.has_witnesses()) {
+        // From afar, clocks that have parted look alike. Their masters then say that they wait.
+        let waits = |it: &Report| {
+            matches!(it.status.stage, Stage::WaitsForRegion { .. } | Stage::TooFewToRestart { .. })
+        };
+        let will_resume = |it: &&Region| {
+            it.has_witnesses()
+                && (it.number == ours.number || it.count(|it| !waits(it)) >= it.quorums.time)
+        };
+        if let Some(region) = regions().find(will_resume) {
             return Err(Stage::WaitsForRegion { region: region.number });
         }
         let lacking = |counts: &dyn Fn(&Report) -> bool| {
@@ -312,7 +320,12 @@ impl Master {
             };
         // Two-faced liars could help two smaller quorums to two different times.
         let needs = (self.has_served() && !self.is_released).then_some(ours.quorums.strong);
-        Ok(Proposal { is_restart: true, needs, ..self.follow(time, offset, now) })
+        let mut proposal = Proposal { is_restart: true, needs, ..self.follow(time, offset, now) };
+        if time != wish || !is_from_source {
+            // The others need only be near this time.
+            proposal.spread = (proposal.spread.0 + NEAR, proposal.spread.1 + NEAR);
+        }
+        Ok(proposal)
     }
 }
 
