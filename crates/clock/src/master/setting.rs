@@ -183,10 +183,12 @@ impl Master {
         let (interval, offset, error) = match self.source.time(now) {
             None => (Interval::point(time.middle()), Span::ZERO, Span::ZERO),
             Some(source) => {
-                let fits = |it| Some((overlap(source.shifted(it), time)?, it, Span::ZERO));
-                fits(offset).or(fits(Span::ZERO)).unwrap_or_else(|| {
+                // Unless their offset explains their time, we know ours only as well as we know that time.
+                let error = time.error_bound() + source.error_bound();
+                let fits = |it, error| Some((overlap(source.shifted(it), time)?, it, error));
+                fits(offset, Span::ZERO).or(fits(Span::ZERO, error * 2)).unwrap_or_else(|| {
                     let offset = time.middle() - source.middle();
-                    (source.shifted(offset), offset, time.error_bound() + source.error_bound())
+                    (source.shifted(offset), offset, error)
                 })
             }
         };
@@ -243,7 +245,13 @@ impl Master {
         if ours.live().next().is_some() {
             return Err(Stage::NoQuorum);
         }
-        if self.is_released || reports().all(|it| !it.has_served) {
+        let is_new = reports().all(|it| !it.has_served);
+        // A region that has lost all its disks looks new, until it hears another.
+        let is_alone = far.iter().all(|it| it.reports.len() < it.quorums.time);
+        if let Some(other) = far.first().filter(|_| is_new && is_alone && !self.is_released) {
+            return Err(Stage::TooFewToRestart { region: other.number });
+        }
+        if self.is_released || is_new {
             return Ok(Ok(floor));
         }
         // From afar, clocks that have parted look alike. Their masters then say that they wait.

@@ -343,6 +343,32 @@ fn a_step_just_as_a_region_sets_its_clocks_is_not_lost() -> Ending {
 }
 
 #[test]
+fn a_region_that_has_lost_all_its_disks_waits_to_hear_another() -> Ending {
+    let mut run = begin(2, true, None)?;
+    run.step_sources(0..10, millis(-300));
+    run.run_for(secs(10))?;
+    for (a, b) in (0..5).flat_map(|a| (5..10).map(move |b| (a, b))) {
+        run.masters.cuts.insert((a, b), run.now() + secs(20));
+    }
+    run.masters.hosts[5..].iter_mut().for_each(|it| it.files = Default::default());
+    run.reboot(5..10);
+    run.run_for(secs(19))?;
+    assert_eq!(run.stage(5), Stage::TooFewToRestart { region: 0 });
+    run.recover_within(secs(3)).map(drop)
+}
+
+/// Region 1 cannot tell a step that is yet to come from one that hid in its drift, so it lets region 0 absorb it.
+#[test]
+#[should_panic(expected = "said had passed")]
+fn known_bug_a_late_step_that_could_have_hidden_in_a_holdover_misorders() {
+    let mut run = begin(2, true, None).unwrap();
+    let returns = run.now() + secs(40);
+    run.masters.hosts[5..].iter_mut().for_each(|it| it.source.lost_until = returns);
+    run.step_sources(0..5, millis(14));
+    run.run_for(secs(200)).unwrap();
+}
+
+#[test]
 fn released_regions_restart_one_time_above_their_sources() -> Ending {
     for apart in [0, 10, 20, 200] {
         let mut run = begin(3, true, None)?;
