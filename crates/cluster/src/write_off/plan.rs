@@ -213,9 +213,15 @@ pub(super) fn loss_of(
         voters.clone().filter(|it| it.is_intact && (are_all_intact || !was_written_off(it)));
     let intact = intact.count();
     // They may hold a restored leader's first and second entries, of which the lost have decided one.
-    let is_intact = |node: &NodeId| survivors.iter().any(|it| it.node == *node && it.is_intact);
-    let may_differ =
-        survivors.iter().any(|it| it.is_intact && it.waiting_for.iter().any(is_intact));
+    // A frozen replica waits for those that are not, whatever their logs.
+    let ignores = |it: &Replica, other: &Replica| {
+        it.is_intact
+            && other.is_intact
+            && it.waiting_for.contains(&other.node)
+            && generation_of(it.term) == generation_of(other.term)
+    };
+    let may_differ = survivors.iter().all(|it| !it.leads)
+        && survivors.iter().any(|it| survivors.iter().any(|other| ignores(it, other)));
     if may_differ && file.quorums().is_even() {
         Loss::Unreplicated
     } else if 2 * intact > best.voters.len() {
@@ -241,4 +247,23 @@ fn only_more_than_half_of_the_voters_need_no_leave_to_lose_data() {
     };
     let losses = [loss(2, 3), loss(1, 2), loss(1, 3)];
     assert_eq!(losses, [Loss::IfItRanUnheard, Loss::IfItRanElsewhere, Loss::Unreplicated]);
+}
+
+#[test]
+fn survivors_that_refuse_each_other_can_lose_transfers_unless_that_is_for_a_freeze() {
+    let mut file = crate::LocalLayout::default().found(".".as_ref(), 1000);
+    file.replicas = 4;
+    let answers = Answers { epochs: vec![Some(0); 4], replicas: BTreeMap::new() };
+    let loss = |term| {
+        let voter = |node| Replica {
+            node,
+            voters: vec![0, 1, 2, 3],
+            is_intact: true,
+            ..Replica::default()
+        };
+        let waiting = Replica { waiting_for: vec![1], term, ..voter(0) };
+        loss_of(&file, &answers, 0, &[waiting, voter(1), voter(2)])
+    };
+    let frozen = meridian_model::first_term_of(1);
+    assert_eq!([0, frozen].map(loss), [Loss::Unreplicated, Loss::IfItRanUnheard]);
 }
