@@ -29,6 +29,15 @@ A group cannot tell a loss of format 26 from one of 27, so it reviews both. Draw
 
 **The tests** are in `sim/tests/commit/repairs.rs`. With a safeguard removed, the simulator's groups write their logs as 0.3.0 did, and then restart with it. `models/repairs.pml` has the changes of leader.
 
+**On real processes,** 0.4.0 placed a million open holds in four groups, on three nodes that shared three cores of a very busy machine. That is one run, of a development build.
+
+| start | all groups led after | p99 of 3,000 transfers a second, in three periods of 8 s | rows scanned |
+|---|---|---|---|
+| The first after the migration | 6.0 s | 110, 35 and 49 ms | 1,000,000 within 22 s |
+| The next | 5.5 s | 42, 38 and 29 ms | none |
+
+In another run 0.4.0 was killed under `cards`, one node 12 s before the others. After the migration the groups inherited 270 attempts, an audit of the past gave the same fingerprint, and the replicas' digests agreed 877 times and none was quarantined.
+
 ## What cannot be repaired
 A refund that 0.3.0 lost from both its owner's group and its original's has left plain postings, which name no original.
 Take two payments of 100 between the same wallets. In one run the first is refunded, and in the other the second, under the same id. After the write-off every disk is the same in both.

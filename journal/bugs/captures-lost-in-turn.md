@@ -19,11 +19,26 @@ It checks each answer against the wallets' statements. On the rules of 0.4.0 it 
 That was measured together with the ends and the new parity, on `cards` at 8,000 a second for 45 s. Three nodes of development builds took 56.4 and 55.9 s of CPU before, and 54.9 and 53.2 s after, in turn.
 A node's folder had 152 and 156 MB before, and 156 after. So the cost is within the noise of a very busy machine, at a load at which waking takes much of the CPU. It was not measured near capacity.
 
+## A disk that returns
+
+Seed 29 found another fault. One write-off takes a transfer from all its groups, so its owner finds nothing when it reconciles. Then a participant's written-off disk is the survivor of a second write-off, and has its leg again.
+The owner did not ask again, so a resend paid twice, and a refund did not count. Reconciling had assumed that a peer's history can only shrink.
+
+**The fix** is a record of which history has answered (`leader/histories.rs`, `models/returning.pml`). A written-off disk lacks the loss that wrote it off. So a group logs the last loss of each peer that answers it, and reconciles with that peer again if it ever shows a list of losses without that one.
+The peer shows its list as it asks what it has lost itself. It prepares nothing of the owner's until it has the answer, now also after `resume`. The model needs both, and the same comparison in the answers, for an owner that has itself gone back.
+
+| option | why not |
+|---|---|
+| Ask again after each write-off of a peer | Every group that ever had a loss would be read-only while its peer read all history since then. |
+| Refuse a written-off disk as survivor | It may be the only copy that is left. |
+
+The test is `a_written_off_disk_that_brings_back_a_leg_which_its_owner_has_lost_gets_no_second`. The search at first had to excuse a draw that was ever lost whole. It no longer does, and seeds 1 to 119 pass.
+**The cost** is 12 bytes of a written-off group's checkpoints for each peer that has had a loss too. When such a disk does return, those groups are read-only until its group has listed all since their first loss.
+
 ## What is left
+- A disk that returned before the upgrade is not noticed, since earlier releases did not record who had answered. `audit --transfers` names what it brought back.
 - Earlier releases made no such notes. So a hold whose group lost a capture under them is still open to a second write-off, until it expires. So is the rest that their void of it left.
   The test is `known_bug_a_capture_that_an_old_release_lost_does_not_count_after_a_second_write_off`. A repair would have to compare the two counts of each open hold, after the review of every peer.
-- Seed 29 found another fault. One write-off takes a transfer from all its groups, so its owner finds nothing when it reconciles. Then a participant's written-off disk is the survivor of a second write-off, and has its leg again.
-  The owner does not ask again, so a resend pays twice, and a refund does not count. The test is `known_bug_a_written_off_disk_brings_back_a_leg_that_its_owner_has_lost`, and the search now excuses a draw that was ever lost whole.
 - A restore forgets a draw that two write-offs took from all its groups in turn. That had been seen once, and an aimed scene repeats it on real processes. The original's group still counts the draw, but a backup finds draws by their postings, and there is none.
   So the live cluster declines a second refund, or a capture of the voided hold, and the restored one confirms it. No money has moved twice, and the live cluster would confirm it too had one write-off taken both copies.
   The test is `known_bug_a_restore_forgets_a_refund_that_two_write_offs_took_from_all_its_groups`. A fix needs a call that lists a group's lost draws and marks, for the backup to keep.

@@ -18,6 +18,7 @@ To leave late notes out would be simpler. But such a note may be all that is lef
 **That was reproduced later,** with a payer's group that could not reach the refund's owner between its late posting and the write-off of the original's group. The last 3 of 9 were declined.
 But the group knows the true timestamp as it posts, since the owner's Commit has it. So from format 28 it logs that with the note (`NotedLate`), and lists the note by the record. The amounts are in it too, so two draws at one timestamp come apart.
 The search above remains for notes of 0.4.0. The test is `a_late_note_counts_once_although_its_group_has_yet_to_reconcile`. No test makes two draws share a timestamp.
+Since then a group [prepares nothing for an owner that it awaits](captures-lost-in-turn.md#a-disk-that-returns), so that scene no longer leads to a late posting either.
 
 **The cost** of the first fix. No format or frame has changed. A page of notes takes a pass over the group's late postings, and a late note takes one over its lost legs.
 

@@ -164,14 +164,21 @@ impl<B: Book> Leader<'_, B> {
                 self.close_then(Timestamp::ZERO, AgreementStep::AnswerCheck(from, peer, asked))
             }
             AgreementMessage::Checked { asked, is_lost } => self.record_check(peer, asked, is_lost),
-            AgreementMessage::List(listing) => self.list_once_confirmed(from, peer, listing),
-            AgreementMessage::Listed { asked, ref found, next } => {
+            AgreementMessage::List(listing, ref losses) => {
+                self.hear_of_losses(peer, losses, false);
+                self.list_once_confirmed(from, peer, listing)
+            }
+            AgreementMessage::Listed { asked, ref found, next, ref losses } => {
+                self.hear_of_losses(peer, losses, true);
                 self.record_list(peer, asked, found, next)
             }
             AgreementMessage::ListShared { asked, ref lost } => {
                 self.list_shared_once_confirmed((from, peer), asked, lost)
             }
-            AgreementMessage::ListedShared(ref page) => self.receive_shared(peer, page),
+            AgreementMessage::ListedShared(ref page, ref losses) => {
+                self.hear_of_losses(peer, losses, true);
+                self.receive_shared(peer, page)
+            }
             AgreementMessage::FindLegs(ref asked) => {
                 self.close_then(Timestamp::ZERO, AgreementStep::FindLegs(from, peer, asked.clone()))
             }

@@ -111,7 +111,9 @@ impl<B: Book> Leader<'_, B> {
         (to, asked, found): (Endpoint, Listing, Vec<Position>),
         next: Option<Cursor>,
     ) {
-        let message = self.agreement_message(AgreementMessage::Listed { asked, found, next });
+        let losses = self.loss_terms();
+        let message =
+            self.agreement_message(AgreementMessage::Listed { asked, found, next, losses });
         self.lane.peers.tell(to, peer, message);
     }
 }

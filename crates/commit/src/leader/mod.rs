@@ -15,6 +15,7 @@ mod flips;
 mod front_rounds;
 mod full_wallets;
 mod hashing;
+mod histories;
 mod legs;
 mod listing;
 mod lost_legs;
@@ -61,6 +62,7 @@ use escrow::{
 };
 #[cfg(feature = "sabotage")]
 pub use flips::UnderWay;
+use histories::PeerLosses;
 use legs::LookupError;
 pub use listing::LISTING_PER_TICK;
 use listing::Listings;
@@ -164,6 +166,7 @@ pub struct Leadership {
     shared_listings: SharedListings,
     marked: MarkedRequests,
     repairing: Repairing,
+    peer_losses: PeerLosses,
     spare_transfers: Spares<PendingTransfer>,
     /// The careful remote attempts that were parked, when each is next held to wait-die, and how many times
     /// it will be let off.
@@ -258,6 +261,7 @@ impl Leadership {
             shared_listings: SharedListings::new(),
             marked: MarkedRequests::new(),
             repairing: Repairing::default(),
+            peer_losses: PeerLosses::new(),
             spare_transfers: Spares::default(),
             patient: VecDeque::new(),
             awaiting_room: BTreeSet::new(),

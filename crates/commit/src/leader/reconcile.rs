@@ -126,7 +126,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn ask_for_page(&mut self, peer: GroupId, listing: Listing) -> Option<Sent> {
-        let message = self.agreement_message(AgreementMessage::List(listing));
+        let message = self.agreement_message(AgreementMessage::List(listing, self.loss_terms()));
         self.lane.peers.ask_leader(self.lane.turn, peer, message)
     }
 

@@ -116,8 +116,9 @@ impl<B: Book> Leader<'_, B> {
                 SharedCursor::End => Some(SharedCursor::End),
             };
             let Some(next) = next else { return true };
-            let message =
-                self.agreement_message(AgreementMessage::ListedShared(SharedPage { next, ..page }));
+            let listed =
+                AgreementMessage::ListedShared(SharedPage { next, ..page }, self.loss_terms());
+            let message = self.agreement_message(listed);
             self.lane.peers.tell(to, peer, message);
             false
         });

@@ -292,7 +292,8 @@ impl<B: Book> Leader<'_, B> {
             }
             return self.leadership.transfers.insert(underway);
         }
-        if !self.check_groups_of(&underway.transfer) {
+        // It may have been waiting since before we began to await that group.
+        if self.awaits_a_group_of(&underway.transfer) || !self.check_groups_of(&underway.transfer) {
             // Told to try again, a front would take the quick way to be failing.
             let is_hasty = underway.second_clock.is_some();
             let answer = if is_hasty { Answer::NeedsWitness } else { Answer::Again };

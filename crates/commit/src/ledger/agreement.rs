@@ -83,6 +83,15 @@ pub enum AgreementRecord {
         note: DrawNote,
     },
     Repair(RepairRecord),
+    /// The last loss in the history from which this peer lists what we have lost.
+    PeerLoss {
+        peer: GroupId,
+        term: u64,
+    },
+    /// It has gone on from a history without that loss. We reconcile with it again.
+    PeerParted {
+        peer: GroupId,
+    },
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -131,6 +140,9 @@ pub struct Agreement {
     pub noted_late: BTreeMap<Position, (Timestamp, DrawNote)>,
     #[borsh(skip)]
     pub repairs: Repairs,
+    /// See [`AgreementRecord::PeerLoss`].
+    #[borsh(skip)]
+    pub peer_losses: BTreeMap<GroupId, u64>,
 }
 
 impl Agreement {
@@ -157,7 +169,7 @@ impl Agreement {
             agreement.posted_late = BTreeSet::deserialize_reader(reader)?;
         }
         if parts >= [7] {
-            (agreement.noted_late, agreement.repairs) =
+            (agreement.noted_late, agreement.repairs, agreement.peer_losses) =
                 BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(agreement)
@@ -167,7 +179,7 @@ impl Agreement {
         let Self { unchecked, lost_draws, unposted, overreleased, posted_late, .. } = self;
         (7u8, self, unchecked, lost_draws, unposted, overreleased, posted_late)
             .serialize(writer)?;
-        (&self.noted_late, &self.repairs).serialize(writer)
+        (&self.noted_late, &self.repairs, &self.peer_losses).serialize(writer)
     }
 
     pub fn pair(&self, peer: GroupId) -> Pair {
@@ -210,11 +222,16 @@ impl Agreement {
     }
 
     /// A round that is cut short by another leaves its earlier times in place.
-    fn begin_round(&mut self, peers: impl Iterator<Item = (GroupId, Timestamp)>) {
+    fn await_peers(&mut self, peers: impl IntoIterator<Item = (GroupId, Timestamp)>) {
         for (peer, after) in peers {
             self.awaited.entry(peer).and_modify(|it| *it = after.min(*it)).or_insert(after);
         }
-        (self.round, self.is_waived) = (self.round + 1, false);
+        self.round += 1;
+    }
+
+    fn begin_round(&mut self, peers: impl Iterator<Item = (GroupId, Timestamp)>) {
+        self.await_peers(peers);
+        self.is_waived = false;
         // They may know of lost attempts, and that is no longer a reason to stop.
         self.unchecked = Unchecked::default();
     }
@@ -308,6 +325,14 @@ impl<B: Book> Ledger<B> {
             AgreementRecord::Overreleased(found) => agreement.overreleased.extend(found),
             AgreementRecord::NotedLate { position, confirmed, note } => {
                 agreement.noted_late.insert(position, (confirmed, note));
+            }
+            AgreementRecord::PeerLoss { peer, term } => {
+                _ = agreement.peer_losses.insert(peer, term)
+            }
+            AgreementRecord::PeerParted { peer } => {
+                agreement.peer_losses.remove(&peer);
+                let first = agreement.losses.iter().map(|it| it.after).min();
+                agreement.await_peers(first.map(|after| (peer, after)));
             }
             AgreementRecord::Repair(record) => self.apply_repair(record),
             AgreementRecord::PostedLate(Position { timestamp, identity }) => {

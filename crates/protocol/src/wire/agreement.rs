@@ -12,6 +12,9 @@ use crate::ports::{Serial, Slot, TallyKey};
 /// Since the epoch. A posting belongs to the first whole second at or above its timestamp.
 pub type Second = u32;
 
+/// Of the losses in the sender's history, oldest first. They tell that history from its others.
+pub type LossTerms = Vec<u64>;
+
 /// No page of postings is longer.
 pub const LISTED_MAX: usize = 1_024;
 
@@ -21,11 +24,12 @@ pub enum AgreementMessage {
     Compare(Sum),
     Compared(Sum),
     /// "Which of our transfers have you posted a leg of?"
-    List(Listing),
+    List(Listing, LossTerms),
     Listed {
         asked: Listing,
         found: Vec<Position>,
         next: Option<Cursor>,
+        losses: LossTerms,
     },
     /// "This hold of yours reserves just so much of these wallets of ours." It is `None` for one that we lack.
     Reserved {
@@ -43,7 +47,7 @@ pub enum AgreementMessage {
         asked: SharedListing,
         lost: Vec<Position>,
     },
-    ListedShared(SharedPage),
+    ListedShared(SharedPage, LossTerms),
     /// "Have you posted these legs of a transfer that we have marked as half applied?"
     FindLegs(LegsQuestion),
     FoundLegs {
@@ -143,7 +147,7 @@ impl AgreementMessage {
                     && asked.after < Timestamp::MAX
                     && lost.iter().all(|it| is_ours(it.identity) && is_stamp(it.timestamp))
             }
-            Self::ListedShared(SharedPage { transfers, draws, unposted, .. }) => {
+            Self::ListedShared(SharedPage { transfers, draws, unposted, .. }, _) => {
                 transfers.len().max(unposted.len()) <= LISTED_MAX
                     && unposted.iter().all(|it| is_ours(it.identity) && is_stamp(it.timestamp))
                     && transfers
@@ -166,7 +170,7 @@ impl AgreementMessage {
             Self::FoundLegs { .. }
             | Self::Compare(_)
             | Self::Compared(_)
-            | Self::List(_)
+            | Self::List(..)
             | Self::Check(_)
             | Self::Checked { .. } => true,
         }

@@ -83,11 +83,11 @@ fn a_draw_that_only_its_late_posting_has_kept_still_counts() -> Ending {
     counts_once(true)
 }
 
-/// The courier owns a refund of 6 out of 9. The payer's group posts its leg late, and hears no more of the
-/// courier's group. So it has not been told of the leg that it lost when the shop's group asks for its notes.
+/// The courier owns a refund of 6 out of 9. The payer's group loses its leg, and is resumed while it cannot reach the
+/// courier's. If it posts a late copy, it is cut off again before it has been told of the leg that it lost.
 #[test]
 fn a_late_note_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
-    for seed in 1..=40 {
+    for seed in 1..=6 {
         let mut story = Story::begin(seed)?;
         let ([shop], [payer], [courier]) =
             (story.open(0, [100]), story.open(1, [100]), story.open(2, [100]));
@@ -131,9 +131,6 @@ fn a_late_note_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
         while story.count("legs_posted_late") == 0 && story.world.now() < end {
             story.wait(Span::from_micros(100))?;
         }
-        if story.count("legs_posted_late") == 0 {
-            continue;
-        }
         story.start_all(&shops[..2]);
         cut_off(&mut story);
         for _ in 0..3 {
@@ -143,7 +140,6 @@ fn a_late_note_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
         story.world.inject(Fault::Mend);
         story.wait(SECOND * 15)?;
         assert_eq!([4, 3].map(|it| draw(&mut story, it)), [Some(Reason::Exceeded), None]);
-        return Ok(());
     }
-    panic!("no copy came after the write-off");
+    Ok(())
 }

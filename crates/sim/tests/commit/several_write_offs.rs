@@ -1,6 +1,6 @@
 //! A random search: holds, captures, voids and refunds, between and during several write-offs.
 //!
-//! A draw is *lost* once no wallet's statement has a leg of it that moved money. Any other must count.
+//! A draw is *lost* while no wallet's statement has a leg of it that moved money. Any other must count.
 
 use std::collections::BTreeSet;
 
@@ -74,7 +74,7 @@ impl Search {
             found.extend(lines.iter().filter(|it| it.change != 0).map(|it| it.position.identity));
         }
         let draws = self.originals.iter().flat_map(|it| &it.draws).map(|it| it.0);
-        self.lost.extend(draws.filter(|it| !found.contains(it)));
+        self.lost = draws.filter(|it| !found.contains(it)).collect();
     }
 
     fn is_held_by(&mut self, wallet: WalletId, hold: Identity) -> bool {

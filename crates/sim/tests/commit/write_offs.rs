@@ -1,7 +1,7 @@
 //! After a write-off one group has forgotten what others remember. No group may be lost or stuck for that.
 
 use meridian_model::{Failure, Found, Reply, Verdict, WalletId};
-use meridian_sim::{CallId, Fault, Loss, Violation, Weather};
+use meridian_sim::{CallId, Fault, Loss, Violation, Weather, play_the_operator};
 
 use crate::operations::hold;
 use crate::story::{Ending, MOMENT, SECOND, Story};
@@ -274,26 +274,48 @@ fn known_bug_a_resend_of_a_marked_transfer_waits_for_a_stopped_group() {
     assert_eq!(story.repeat(payment), story.half_applied(payment), "it gets no answer");
 }
 
-/// The owner's group asked what it had lost while no group had the transfer, and does not ask again.
+/// The owner's group asked what it had lost while no group had the transfer.
 #[test]
-#[should_panic(expected = "the payee is paid twice")]
-fn known_bug_a_written_off_disk_brings_back_a_leg_that_its_owner_has_lost() {
-    let mut story = Story::begin(1).unwrap();
-    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
-    let ([a1, a2, a3], [b1, b2, b3]) = (story.nodes(0), story.nodes(1));
-    story.wait(SECOND).unwrap();
-    story.stop(&[a3, b3]);
-    let payment = story.send(&[(alice, -9), (bob, 9)]);
-    assert_eq!(story.verdict(payment), Verdict::Confirmed);
-    story.wait(SECOND).unwrap();
-    story.world.inject(Fault::BackUp { node: b1 });
-    story.stop(&[a1, a2, b1, b2]);
-    story.write_off(&[a1, a2, b1, b2]).unwrap();
+fn a_written_off_disk_that_brings_back_a_leg_which_its_owner_has_lost_gets_no_second() -> Ending {
+    for is_resumed in [false, true] {
+        let mut story = Story::begin(1)?;
+        let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+        let (owners @ [a1, a2, a3], payees @ [b1, b2, b3]) = (story.nodes(0), story.nodes(1));
+        story.wait(SECOND)?;
+        story.stop(&[a3, b3]);
+        let payment = story.send(&[(alice, -9), (bob, 9)]);
+        assert_eq!(story.verdict(payment), Verdict::Confirmed);
+        story.wait(SECOND)?;
+        story.world.inject(Fault::BackUp { node: b1 });
+        story.stop(&[a1, a2, b1, b2]);
+        story.write_off(&[a1, a2, b1, b2])?;
 
-    story.stop(&[b1, b2, b3]);
-    story.world.inject(Fault::Start { node: b1, loss: Loss::SinceBackup });
-    story.write_off(&[b2, b3]).unwrap();
-    assert_eq!(story.balances(&[alice, bob]), [100, 9]);
-    story.repeat(payment);
-    assert_eq!(story.balances(&[bob]), [9], "the payee is paid twice");
+        story.stop(&payees);
+        story.world.inject(Fault::Start { node: b1, loss: Loss::SinceBackup });
+        story.start_all(&[b2, b3]);
+        if is_resumed {
+            payees.into_iter().for_each(|node| story.mute(node, &owners));
+        }
+        for _ in 0..2 {
+            story.wait(SECOND * 6)?;
+            play_the_operator(&mut story.world, &|node, _| [b2, b3].contains(&node));
+        }
+        story.wait(SECOND * 5)?;
+        if is_resumed {
+            story.resume(1)?;
+        }
+        // The resends race with the groups' questions.
+        let request = story.world.calls()[payment].request.clone();
+        for step in 0..600 {
+            story.ask(2, request.clone());
+            story.wait(MOMENT)?;
+            if step == 300 {
+                story.world.inject(Fault::Mend);
+            }
+        }
+        story.wait(SECOND * 15)?;
+        assert_eq!(story.repeat(payment), story.half_applied(payment));
+        assert_eq!(story.balances(&[alice, bob]), [100, 9], "the payee is paid twice");
+    }
+    Ok(())
 }
