@@ -28,6 +28,7 @@ The review first counted a refund twice if 0.3.0 had posted it late in its origi
 A group cannot tell a loss of format 26 from one of 27, so it reviews both. Draws and marks are keyed, and nothing counts twice.
 
 **The tests** are in `sim/tests/commit/repairs.rs`. With a safeguard removed, the simulator's groups write their logs as 0.3.0 did, and then restart with it. `models/repairs.pml` has the changes of leader.
+`cli/tests/cluster/repairs.rs` opens a real cluster that 0.3.0 damaged in two write-offs, and that 0.4.0 finalized. That release showed 100 as held for 300, and called a transfer with a lost leg confirmed.
 
 **On real processes,** 0.4.0 placed a million open holds in four groups, on three nodes that shared three cores of a very busy machine. That is one run, of a development build.
 

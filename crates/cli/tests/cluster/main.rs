@@ -53,6 +53,7 @@ mod raw;
 mod rebuilding;
 mod references;
 mod released;
+mod repairs;
 mod resizing;
 mod restores;
 mod retries;
