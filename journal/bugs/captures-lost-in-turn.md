@@ -37,6 +37,7 @@ The test is `a_written_off_disk_that_brings_back_a_leg_which_its_owner_has_lost_
 
 ## What is left
 - A disk that returned before the upgrade is not noticed, since earlier releases did not record who had answered. `audit --transfers` names what it brought back.
+  The test is `known_bug_a_disk_that_returned_under_an_old_release_lets_a_resend_pay_twice`.
 - Earlier releases made no such notes. So a hold whose group lost a capture under them is still open to a second write-off, until it expires. So is the rest that their void of it left.
   The test is `known_bug_a_capture_that_an_old_release_lost_does_not_count_after_a_second_write_off`. A repair would have to compare the two counts of each open hold, after the review of every peer.
 - A restore forgets a draw that two write-offs took from all its groups in turn. That had been seen once, and an aimed scene repeats it on real processes. The original's group still counts the draw, but a backup finds draws by their postings, and there is none.

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use meridian_model::GroupId;
-use meridian_protocol::ports::Book;
+use meridian_protocol::ports::{Book, Safeguard};
 use meridian_protocol::wire::LossTerms;
 
 use super::Leader;
@@ -27,6 +27,9 @@ impl<B: Book> Leader<'_, B> {
 
     /// Before anything else is logged because of the message that has these `losses`.
     pub(super) fn hear_of_losses(&mut self, peer: GroupId, losses: &[u64], is_answer: bool) {
+        if !self.lane.turn.keeps(Safeguard::Aftermath) {
+            return;
+        }
         let logged = self.ledger.state.agreement.peer_losses.get(&peer).copied();
         let known = self.leadership.peer_losses.get(&peer).copied().unwrap_or(logged);
         if known.is_some_and(|it| !losses.contains(&it)) {

@@ -375,3 +375,27 @@ fn known_bug_a_capture_that_an_old_release_lost_does_not_count_after_a_second_wr
     let reason = it.reason(it.shop, capture(hold, &it.legs(301), true));
     assert!(reason.is_some(), "the captures exceed their hold");
 }
+
+/// The review looks for legs that a group has lost, and not for those that its peers have gained.
+#[test]
+#[should_panic(expected = "the payee is paid twice")]
+fn known_bug_a_disk_that_returned_under_an_old_release_lets_a_resend_pay_twice() {
+    let mut story = old_story(1).unwrap();
+    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+    let ([a1, a2, a3], [b1, b2, b3]) = (story.nodes(0), story.nodes(1));
+    story.wait(SECOND).unwrap();
+    story.stop(&[a3, b3]);
+    let payment = story.send(&[(alice, -9), (bob, 9)]);
+    assert_eq!(story.verdict(payment), Verdict::Confirmed);
+    story.wait(SECOND).unwrap();
+    story.world.inject(Fault::BackUp { node: b1 });
+    story.stop(&[a1, a2, b1, b2]);
+    story.write_off(&[a1, a2, b1, b2]).unwrap();
+    story.stop(&[b1, b2, b3]);
+    story.world.inject(Fault::Start { node: b1, loss: Loss::SinceBackup });
+    story.write_off(&[b2, b3]).unwrap();
+
+    upgrade(&mut story).unwrap();
+    story.repeat(payment);
+    assert_eq!(story.balances(&[bob]), [9], "the payee is paid twice");
+}
