@@ -55,6 +55,7 @@ mod raw;
 mod rebuilding;
 mod references;
 mod released;
+mod repairs;
 mod resizing;
 mod restores;
 mod retries;
