@@ -28,6 +28,7 @@ No cover may ever be below an earlier one. `models/restart.pml` has the quorum f
 | A region may take another's offset at any moment. | Its own source stepped just before or after, and the regions stayed 23 ms apart. | No clock is set from afar or restarted within 8.6 s of a step. |
 | A master that sets its clock starts with no doubts. | A quorum of such masters forgot that another region might have missed the step. | It takes over the doubts of those whom it follows. |
 | A proposal may be taken whatever has happened since it was made. | A step came in the 15 ms between, and the proposal undid its booking. One seed in 4,000 misordered. | A step voids the proposal. |
+| Masters that restart near each other have one time, and a source that fits a far region's time has its offset. | They were 4 ms and 30 ms apart, and their covers held neither. | Each such guess goes into the cover until the offsets have been compared. |
 | A fixed margin of 2 ms covers how far masters slew apart. | Spin found two unseen steps and a deaf node that need more. | Covers hold the sources' recent past, and a deaf node adds 40 ms at each end. |
 | The intersection of all of a source's samples is the best interval. | After an unseen step it kept the old end for good, and missed the source by up to 7 ms. | The intersection only detects steps. The answer goes by one sample. |
 
