@@ -21,6 +21,9 @@ And it catches most cases in which all masters have lost their disks while their
 **What is given up.** A running node followed no leap of over a day. Masters now never leap by themselves, and must be able to when an operator raises their floor, so that rule went.
 Two machines whose clocks are a year ahead alike, or too many masters that tell one such lie, can now put that time into a log. Both are beyond the assumptions, and a higher floor ends the wait.
 
+A lone caller's median, in three alternating runs on four cores of a busy machine, was 1.0, 3.1 and 1.4 ms on three nodes, where 0.4.0 took 3.9, 4.0 and 3.8. On nine nodes it was 3.5, 2.2 and 2.3 ms, against 4.2, 4.4 and 3.9.
+That gain is the strong quorum's, which leaves the cover out. Three later runs, under a load of over 100, gave 1.3 to 3.2 ms and 3.7 to 5.0 ms.
+
 ## The cover, proved again
 
 Our first guess was that the old proof carried over, with 2 ms of margin for the slew. `models/cover.pml` refuted that three times. Each case needs sources that are milliseconds wide, and two nodes that share no honest master.

@@ -466,7 +466,6 @@ impl<D: Disk> Engine<D> {
         loop {
             self.empty_inbox();
             self.front.stamp_checked(&mut self.lane);
-            self.front.stamp_by_masters(&mut self.lane);
             self.front.open_gate(&mut self.lane);
             while self.front.admit_queued(&mut self.lane, PREFETCH_BATCH) {
                 self.empty_inbox();

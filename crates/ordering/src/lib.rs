@@ -6,7 +6,6 @@
 
 mod gate;
 mod haste;
-mod masters_clock;
 mod proved;
 mod third_clock;
 
@@ -15,7 +14,7 @@ use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::ports::{Reading, Safeguard};
 use meridian_protocol::wire::{Answer, Header, Message, Sequence, Time};
 use meridian_protocol::{Caller, Turn, timing};
-use meridian_time::{Check, ClockRefusal, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
 use gate::Gate;
 use proved::Proved;
@@ -37,10 +36,7 @@ pub struct TimeOrder {
     pub has_other_machines: bool,
     /// The last lane on another machine whose frame had a reading.
     pub last_told_time: Option<Endpoint>,
-    told_time_at: Monotonic,
     pub third_clock: ThirdClockRule,
-    /// This turn's.
-    pub check: Check,
 }
 
 impl Default for TimeOrder {
@@ -55,9 +51,7 @@ impl Default for TimeOrder {
             is_behind: false,
             has_other_machines: true,
             last_told_time: None,
-            told_time_at: Monotonic::ZERO,
             third_clock: ThirdClockRule::default(),
-            check: Check::default(),
         }
     }
 }
@@ -75,7 +69,6 @@ impl TimeOrder {
             }
         });
         self.third_clock.watch(reading);
-        self.check = reading.check;
         self.proved.watch(self.clock.ok(), reading.counter, peers.links.next_sequence());
         let is_behind = self.clock.is_ok_and(|own| own.latest < self.proved.time());
         turn.counters.clock_behind += u64::from(is_behind && !self.is_behind);
@@ -109,7 +102,7 @@ impl TimeOrder {
         if earliest == Timestamp::ZERO || !turn.is_other_machine(from.node) {
             return;
         }
-        (self.last_told_time, self.told_time_at) = (Some(from), turn.now);
+        self.last_told_time = Some(from);
         if let Ok(own) = self.clock {
             self.time_hop(turn, peers, from.node, earliest, own);
         }

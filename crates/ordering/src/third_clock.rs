@@ -24,8 +24,6 @@ pub struct ThirdClockRule {
     /// With fewer, no two machines are left to confirm a transfer without us and our witness.
     pub(super) has_three_others: bool,
     has_two_near: bool,
-    /// Whether every witness is in another region.
-    pub(super) is_alone: bool,
     /// The nodes that keep a fourth machine counted, since they may not know that it is revoked.
     unaware: Vec<NodeId>,
     ask_unaware_at: Monotonic,
@@ -69,7 +67,6 @@ impl TimeOrder {
             BTreeSet::from_iter(others.map(|it| it.machine)).len()
         };
         rule.has_two_near = count(&|it| !it.retired && it.region == mine.region) >= 2;
-        rule.is_alone = count(&|it| it.region == mine.region && it.revoked_in.is_none()) == 0;
         rule.has_three_others = count(&|_| true) >= 3;
         rule.unaware.clear();
         if rule.has_three_others && count(&|it| it.revoked_in.is_none()) < 3 {

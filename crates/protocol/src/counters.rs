@@ -110,8 +110,6 @@ counters! {
     // The clock.
     /// Transfers whose third clock was the masters' check, and not a second witness.
     stamped_alone
-    /// Requests whose second clock was a quorum of the masters, in a region with no other machine.
-    stamped_by_masters
     /// Transfers that skipped the witness, to use a participant's clock instead.
     hasty
     /// Transfers that skipped the witness and then had to be stamped with one.

@@ -148,8 +148,7 @@ impl Cluster {
         let earliest = Timestamp::from_nanos(1 << 60) + self.elapsed;
         let interval = Ok(Interval { earliest, latest: earliest + Span::from_micros(200) });
         let (counter, checked_at) = (Monotonic::ZERO + self.elapsed, Monotonic::ZERO);
-        let reading =
-            Reading { counter, interval, cover: None, checked_at, check: Default::default(), load };
+        let reading = Reading { counter, interval, cover: None, checked_at, load };
         for me in 0..self.engines.len() {
             let from = Endpoint { node: me as u16 / self.lanes, lane: me as u16 % self.lanes };
             let began = Instant::now();

@@ -198,17 +198,6 @@ impl Interval {
     }
 }
 
-/// What a quorum of masters has said since it was hurried. It rests on no counter, so it can stand for a second clock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Check {
-    /// How often the clock has been hurried so far.
-    pub asked: u64,
-    /// It had been hurried at least so often when the questions left.
-    pub answered: u64,
-    /// The upper end of the masters' covers as they answered.
-    pub latest: Timestamp,
-}
-
 /// Why a clock will not tell the time. A refusal carries no interval, so none can be used by mistake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClockRefusal {

@@ -18,7 +18,7 @@ mod agreed;
 mod diagnostics;
 mod source;
 
-use meridian_time::{Check, ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Span};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -131,7 +131,6 @@ pub struct Client {
     /// With far regions, its own agreements. They keep order even if all masters turn to one small lie.
     recent: Recent,
     checked_at: Monotonic,
-    check: Check,
     /// The highest counter reading seen since the last resync.
     counter: Monotonic,
     /// Sources from this place on are yet to be asked in the current round.
@@ -153,7 +152,6 @@ impl Client {
             agreed: None,
             recent: Recent::default(),
             checked_at: NEVER,
-            check: Check::default(),
             counter: now,
             next_source: sources.len(),
             last_round: now,
@@ -200,11 +198,6 @@ impl Client {
         self.checked_at
     }
 
-    /// A driver must publish it after [`Self::hurry`], before any request leaves.
-    pub fn check(&self) -> Check {
-        self.check
-    }
-
     pub fn next_deadline(&self) -> Monotonic {
         if self.next_source < self.sources.len() {
             return self.counter;
@@ -227,10 +220,7 @@ impl Client {
             self.sources.iter().position(is_due)?
         };
         let used_for = self.options.window() * 2 + FRESH;
-        Some((
-            place,
-            self.sources[place].request(self.rng.random(), used_for, self.check.asked, now),
-        ))
+        Some((place, self.sources[place].request(self.rng.random(), used_for, now)))
     }
 
     /// Takes a datagram that had arrived by `received`. `from` is `None` for an address that is no
@@ -251,7 +241,6 @@ impl Client {
             Ok(()) => {
                 self.agree(now);
                 self.note_check(now);
-                self.note_fresh_answers(now);
             }
             Err(reject) => self.dropped.count(reject),
         }
@@ -260,7 +249,6 @@ impl Client {
     /// Asks each source once more, as soon as it has answered its last request, so that
     /// [`Self::checked_at`] soon passes the present. The rounds go on as they would have.
     pub fn hurry(&mut self, now: Monotonic) {
-        self.check.asked += 1;
         self.sources.iter_mut().for_each(|it| it.wanted_from = Some(now + Span::NANOSECOND));
     }
 
@@ -399,20 +387,6 @@ impl Client {
         let is_quick = |it: &&Source| it.first_asked().is_some() && it.round_trip <= quick;
         agreed.width() > last.width()
             && self.sources.iter().filter(is_quick).count() < self.quorums().time
-    }
-
-    /// One of any quorum is honest, so the highest of its upper ends is safe. Our own clock only picks the quorum.
-    /// If none may lie, the masters may all be on our own machine.
-    fn note_fresh_answers(&mut self, now: Monotonic) {
-        let Some(own) = self.read(now).ok().filter(|_| self.options.liars > 0) else { return };
-        let checks = self.sources.iter().filter_map(|it| it.check);
-        let mut near =
-            Vec::from_iter(checks.filter(|it| it.1 <= own.cover.latest + ERROR_BOUND_MAX));
-        near.sort_unstable_by_key(|&(asked, latest)| (std::cmp::Reverse(asked), latest));
-        if let Some(quorum @ [.., (answered, _)]) = near.get(..self.quorums().time) {
-            let latest = quorum.iter().map(|it| it.1).max().expect("it is not empty");
-            self.check = Check { answered: *answered, latest, ..self.check };
-        }
     }
 
     /// An agreement may rest on old samples, so this goes by when each source was asked.

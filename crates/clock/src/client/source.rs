@@ -28,10 +28,6 @@ pub(super) struct Source {
     samples: VecDeque<Sample>,
     /// If a request is wanted before the next round.
     pub wanted_from: Option<Monotonic>,
-    /// The nonce of the newest request, and [`Check::asked`](meridian_time::Check::asked) when it left.
-    newest: (u64, u64),
-    /// That count for the last such request that was answered, and the upper end of its cover.
-    pub check: Option<(u64, Timestamp)>,
     pub last_answer: Option<(Monotonic, Option<Time>)>,
     pub contradicted_itself_at: Option<Monotonic>,
     pub wrong_key_at: Option<Monotonic>,
@@ -45,18 +41,11 @@ impl Source {
         Self { options, ..Self::default() }
     }
 
-    pub fn request(
-        &mut self,
-        random: u64,
-        used_for: Span,
-        hurries: u64,
-        now: Monotonic,
-    ) -> Vec<u8> {
+    pub fn request(&mut self, random: u64, used_for: Span, now: Monotonic) -> Vec<u8> {
         self.asked += 1;
         self.wanted_from.take_if(|from| *from <= now);
         let question =
             Question { nonce: self.requests.open(random, now), used_for: Some(used_for) };
-        self.newest = (question.nonce, hurries);
         signed::encode(QUESTION, &question, self.options.key.as_ref())
     }
 
@@ -91,9 +80,6 @@ impl Source {
             }
             let said = [interval, across_offsets, cover];
             self.samples.push_back(Sample { asked: trip.sent, said });
-            if nonce == self.newest.0 {
-                self.check = Some((self.newest.1, time.cover.hull(time.interval).latest));
-            }
             self.round_trip = Some(trip.on_the_way());
         }
         self.last_answer = Some((received, time));

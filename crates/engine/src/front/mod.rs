@@ -9,7 +9,6 @@ mod advance;
 mod asking;
 mod calls;
 mod candidates;
-mod checks;
 mod rounds;
 mod seen;
 mod sharing;
@@ -59,7 +58,6 @@ pub struct Front {
     admission: Admission<Arrival>,
     seen: Seen,
     witnesses: Witnesses,
-    checks: checks::Checks,
     advance: Advance,
     has_more_to_resend: bool,
     revoked: BTreeSet<TokenId>,
@@ -80,7 +78,6 @@ impl Front {
             ),
             seen: Seen::default(),
             witnesses: Witnesses::new(lane),
-            checks: Default::default(),
             advance: Advance::default(),
             has_more_to_resend: false,
             revoked: BTreeSet::new(),
@@ -225,10 +222,6 @@ impl Front {
             self.start(lane, id, at);
         } else if is_hasty {
             self.stamp(lane, id, lane.order.first_stamp(&lane.turn, own));
-        } else if lane.order.needs_second_clock(&lane.turn)
-            && lane.order.may_ask_masters(&lane.turn)
-        {
-            self.checks.enqueue(lane, id, own.latest);
         } else if lane.order.needs_second_clock(&lane.turn) && is_ordered_by_clocks {
             self.witnesses.enqueue_transfer(lane, id);
         } else if lane.order.needs_second_clock(&lane.turn) {
@@ -291,23 +284,6 @@ impl Front {
             } else {
                 lane.turn.counters.stamped_alone += 1;
                 self.stamp(lane, id, stamp.max(came_by));
-            }
-        }
-    }
-
-    #[inline]
-    pub fn stamp_by_masters(&mut self, lane: &mut Lane) {
-        while let Some((id, stamp)) = self.checks.pop(lane) {
-            match (stamp, self.calls.get(id)) {
-                (_, None) => {}
-                (Some(stamp), _) => {
-                    lane.turn.counters.stamped_by_masters += 1;
-                    self.stamp(lane, id, stamp);
-                }
-                (None, Some(call)) if call.request.is_ordered_by_clocks() => {
-                    self.witnesses.enqueue_transfer(lane, id)
-                }
-                (None, _) => self.witnesses.enqueue(id),
             }
         }
     }
@@ -594,7 +570,6 @@ impl Front {
         let own_wait =
             lane.order.gate.next().map_or(Span::MAX, |next| next - own.earliest + Span::NANOSECOND);
         let own_wait = own_wait.min(self.witnesses.seek_third(lane));
-        let own_wait = own_wait.min(self.checks.ask(lane));
         let own_wait = own_wait.min(self.seen.wait(lane.turn.now));
         if !lane.order.needs_second_clock(&lane.turn) {
             return own_wait;

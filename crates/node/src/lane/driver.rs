@@ -68,7 +68,6 @@ impl Work for Driver {
             interval: clock.interval,
             cover: clock.cover,
             checked_at: clock.checked_at,
-            check: clock.check,
             load,
         };
         let requests =

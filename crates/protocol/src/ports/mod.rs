@@ -25,7 +25,7 @@ use bytes::Bytes;
 use meridian_model::{
     CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology, WriteOffOrder,
 };
-use meridian_time::{Check, ClockRefusal, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
 pub use digest::{hash_words, posting_digest};
 pub use disk::*;
@@ -57,7 +57,6 @@ pub struct Reading {
     /// Masters that were asked at this reading of the counter or later, one of them honest, have shown that
     /// the clock is not behind. So a restore from a snapshot before then has had its effect on the time.
     pub checked_at: Monotonic,
-    pub check: Check,
     pub load: Load,
 }
 
@@ -312,7 +311,7 @@ pub enum Effect {
     },
     /// Two other machines contradict this one's clock: drop its samples and synchronise again.
     Resync,
-    /// A request waits for the masters to check this machine's clock: ask them now, if they allow it.
+    /// A transfer waits for the masters to check this machine's clock: ask them now, if they allow it.
     CheckClock,
     /// A replica has been taken out of service, which an operator must be told.
     Quarantined {

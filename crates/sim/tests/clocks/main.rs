@@ -11,7 +11,6 @@ mod leaps;
 mod masters_hosts;
 mod missed_step;
 mod old_disks;
-mod one_node_region;
 mod partial_steps;
 mod retiring;
 mod second_clock;

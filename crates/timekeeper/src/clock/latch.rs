@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering, fence};
 
 use meridian_clock::Oscillator;
 use meridian_clock::client::Agreed;
-use meridian_time::{Check, Monotonic, Timestamp};
+use meridian_time::Monotonic;
 
 use crate::os::counter::raw_counter;
 
-const WORDS: usize = 8 + Agreed::WORDS;
+const WORDS: usize = 5 + Agreed::WORDS;
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -27,23 +27,13 @@ pub struct View {
     pub oscillator: Oscillator,
     pub agreed: Option<Agreed>,
     pub checked_at: Monotonic,
-    pub check: Check,
 }
 
 impl Latch {
     /// Callers must take turns.
-    pub fn publish(
-        &self,
-        oscillator: Oscillator,
-        agreed: Option<Agreed>,
-        checked_at: Monotonic,
-        check: Check,
-    ) {
+    pub fn publish(&self, oscillator: Oscillator, agreed: Option<Agreed>, checked_at: Monotonic) {
         let [a, b, c] = oscillator.to_words();
-        let (asked, answered, latest) =
-            (check.asked as i64, check.answered as i64, check.latest.as_nanos());
-        let words =
-            [a, b, c, checked_at.as_nanos(), asked, answered, latest, agreed.is_some().into()];
+        let words = [a, b, c, checked_at.as_nanos(), agreed.is_some().into()];
         let words = words.into_iter().chain(agreed.into_iter().flat_map(Agreed::to_words));
         let next = self.version.load(Ordering::Relaxed) + 1;
         // A slow reader may still be in this copy. If it sees a new word, it must see that the
@@ -62,7 +52,7 @@ impl Latch {
         loop {
             let version = self.version.load(Ordering::Acquire);
             let copy = &self.copies[version as usize % 2];
-            let [a, b, c, checked_at, asked, answered, latest, has_agreed, agreed @ ..] =
+            let [a, b, c, checked_at, has_agreed, agreed @ ..] =
                 std::array::from_fn::<_, WORDS, _>(|word| copy[word].load(Ordering::Relaxed));
             let raw = raw_counter();
             fence(Ordering::Acquire);
@@ -74,11 +64,6 @@ impl Latch {
                 oscillator: Oscillator::from_words([a, b, c]),
                 agreed: (has_agreed != 0).then(|| Agreed::from_words(agreed)),
                 checked_at: Monotonic::from_nanos(checked_at),
-                check: Check {
-                    asked: asked as u64,
-                    answered: answered as u64,
-                    latest: Timestamp::from_nanos(latest),
-                },
             };
         }
     }
@@ -96,9 +81,7 @@ mod tests {
         let latch = Latch::default();
         std::thread::scope(|scope| {
             scope.spawn(|| {
-                (1..=WRITES)
-                    .map(state)
-                    .for_each(|(a, b)| latch.publish(a, b, Monotonic::ZERO, Check::default()))
+                (1..=WRITES).map(state).for_each(|(a, b)| latch.publish(a, b, Monotonic::ZERO))
             });
             let mut seen = 0;
             while seen < WRITES {

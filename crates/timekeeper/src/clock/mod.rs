@@ -15,7 +15,7 @@ use meridian_clock::client::{Client, ClientOptions, Diagnostics, SourceOptions};
 use meridian_clock::ntp::Key;
 use meridian_clock::{Fault, Oscillator};
 use meridian_cluster::Address;
-use meridian_time::{Check, ClockRefusal, Interval, Monotonic, Reminder, Span, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Reminder, Span, Timestamp};
 
 use crate::FaultTarget;
 use crate::os::counter::raw_counter;
@@ -55,7 +55,6 @@ pub struct Reading {
     pub offset: Span,
     /// See [`Client::checked_at`].
     pub checked_at: Monotonic,
-    pub check: Check,
 }
 
 /// Has the masters remember some counts. It is called on the clock's thread, with no lock held.
@@ -173,19 +172,12 @@ impl Clock {
     /// Takes no lock and makes no system call. Never keep the result across a wait.
     #[inline]
     pub fn read(&self) -> Reading {
-        let View { raw, oscillator, agreed, checked_at, check } = self.shared.latch.view();
+        let View { raw, oscillator, agreed, checked_at } = self.shared.latch.view();
         let counter = oscillator.read(raw);
         let reading = agreed.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
         let (cover, offset) =
             (reading.ok().map(|it| it.cover), reading.map_or(Span::ZERO, |it| it.offset));
-        Reading {
-            counter,
-            interval: reading.map(|it| it.interval),
-            cover,
-            offset,
-            checked_at,
-            check,
-        }
+        Reading { counter, interval: reading.map(|it| it.interval), cover, offset, checked_at }
     }
 
     /// See [`Client::hurry`].
@@ -193,7 +185,6 @@ impl Clock {
         let mut state = self.shared.lock();
         let now = state.counter();
         state.client.hurry(now);
-        self.shared.publish(&state);
         drop(state);
         self.syncer.wake();
     }
@@ -258,9 +249,8 @@ impl FaultTarget for Clock {
     fn inject(&self, fault: Fault) {
         let mut state = self.shared.lock();
         let (agreed, checked_at) = (state.client.agreed(), state.client.checked_at());
-        let check = state.client.check();
         break_oscillator(&mut state.oscillator, fault, |it| {
-            self.shared.latch.publish(it, agreed, checked_at, check)
+            self.shared.latch.publish(it, agreed, checked_at)
         });
     }
 }
@@ -305,12 +295,7 @@ impl Shared {
 
     /// Having `state` proves that the lock is held, so writers take turns.
     fn publish(&self, state: &State) {
-        self.latch.publish(
-            state.oscillator,
-            state.client.agreed(),
-            state.client.checked_at(),
-            state.client.check(),
-        );
+        self.latch.publish(state.oscillator, state.client.agreed(), state.client.checked_at());
     }
 }
 

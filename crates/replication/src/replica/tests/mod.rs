@@ -81,7 +81,6 @@ impl Scene {
             interval: Ok(meridian_time::Interval { earliest: zero, latest: zero }),
             cover: None,
             checked_at: Monotonic::ZERO,
-            check: Default::default(),
             load: Default::default(),
         });
         let state = ReplicaState {

@@ -209,7 +209,6 @@ fn one_snapshot_that_is_restored_twice_takes_two_incarnations() {
             interval: Err(meridian_time::ClockRefusal::Unsynchronised),
             cover: None,
             checked_at: Monotonic::ZERO,
-            check: Default::default(),
             load: Default::default(),
         });
         replica.start_new_incarnation(&mut lane.for_replica(), Incarnation::default());
