@@ -494,6 +494,21 @@ fn a_host_with_a_master_reboots_quickly_beside_a_dead_node() {
     );
 }
 
+/// Each of the three hosts has a master, so B's is needed, and that is silent after its reboot.
+#[test]
+#[should_panic(expected = "the clocks wait for the rebooted master")]
+fn known_bug_a_host_with_one_of_three_masters_reboots_slowly_beside_a_dead_host() {
+    let mut bank = Bank::open(Shape { liars: 1, lanes: 2, ..Shape::default() }, None).unwrap();
+    bank.kill([C]);
+    bank.world.inject(Fault::Master { region: 0, master: 2, fault: None, length: ms(600_000) });
+    bank.world.run_for(ms(30_000)).unwrap();
+    bank.world.inject(reboot_of(1));
+    reboot(&mut bank, B, Loss::Unsynced, ms(1)).unwrap();
+    let back = bank.world.now();
+    assert!(time_within(&mut bank, 15_000, B).is_some(), "the wait does not end");
+    assert!(bank.world.now() - back < ms(3_000), "the clocks wait for the rebooted master");
+}
+
 /// Node 0 is frozen through a step that hides in the round trip to region 2, whose nodes hear no more from their masters.
 #[test]
 fn a_step_that_hides_in_slow_answers_keeps_the_order() -> Ending {

@@ -118,6 +118,16 @@ fn paused_voters_stay_fenced_while_a_minority_of_the_masters_has_forgotten() -> 
     story.then(Fault::Pause { node: 3, length: secs(6) });
     story.reboot_masters(2..3);
     (0..2).for_each(|master| story.then(Fault::WipeMaster { region: 0, master }));
+    stay_fenced((story, nodes))
+}
+
+/// They wake once the masters tell the time again.
+#[test]
+fn paused_voters_stay_fenced_after_a_power_cut_of_the_masters() -> Ending {
+    let pause = |story: &mut Story, node| story.then(Fault::Pause { node, length: secs(27) });
+    let (mut story, nodes) = write_off_live_voters(one_group_among(4, false), pause)?;
+    story.reboot_masters(0..5);
+    (0..2).for_each(|master| story.then(Fault::WipeMaster { region: 0, master }));
     story.wait(secs(15))?;
     stay_fenced((story, nodes))
 }
