@@ -19,7 +19,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 **Time**
 - [Agreeing on an interval when masters lie](interval-agreement.md)
 - [Two clocks for each timestamp and each reply](front-and-gate.md)
-- [Keeping order when all clocks step back](proved-past.md)
+- [Masters that only slew](masters-that-slew.md)
 
 **Replication**
 - [Many shards in one Raft group](shared-groups.md)
@@ -49,6 +49,9 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [front-and-gate](front-and-gate.md): both clock rules in one place.
 - [groups-disagree](groups-disagree.md): sums for each pair of groups, which catch folders from different moments.
 - [half-applied](half-applied.md): why a resend after a write-off is answered and not posted.
+- [ended-holds](ended-holds.md): recording a hold's end, which was inferred from sums.
+- [repairs-of-old-data](repairs-of-old-data.md): repairing what earlier releases left after write-offs.
+- [rebuild-before-serving](rebuild-before-serving.md): a model of rebuilding a written-off group before it serves, which is not built.
 - [hot-path](hot-path.md): where a lane's time goes.
 - [packed-records](packed-records.md): a log of less than half the size, and what limits the rate now.
 - [cache-misses](cache-misses.md): why a flat profile was still mostly waiting, and what is left before a million a second.
@@ -81,12 +84,21 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [cover](cover.md): keeping order across a step that no clock sees.
 - [widths-after-the-cover](widths-after-the-cover.md): which limits rest on an interval's width.
 - [clocks-that-must-wait](clocks-that-must-wait.md): the stops of the clocks that no rule can end.
+- [masters-that-slew](masters-that-slew.md): masters that never step. It replaces the references' protocol and the nodes' own cover.
+- [order-across-regions](order-across-regions.md): a cover against a far quorum, both built and measured.
+- [nodes-without-joining](nodes-without-joining.md): nodes that need no agreement to serve.
+- [one-node-in-each-region](one-node-in-each-region.md): why that layout still takes two round trips.
+- [one-mode-of-time](one-mode-of-time.md): one mode of time, and the way to it from 0.4.0.
+- [masters-in-the-nodes](masters-in-the-nodes.md): masters inside the nodes, and how they move.
 
 **Replication and recovery**
 - [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
 - [restart-proofs](restart-proofs.md): how a node that was merely killed shows that its disk is not old, and why that makes its restart a pause.
 - [everyday-failures](everyday-failures.md): dropping a voter that is gone, a clean stop with no token, a shorter census, and a write-off outside Raft.
 - [dropping-voters](dropping-voters.md): building the drop, the clean stop and the shorter census, and where the code left the design.
+- [even-voters](even-voters.md): four and six voters, whose quorums share two replicas.
+- [masters-as-a-fence](masters-as-a-fence.md): time masters that stop written-off nodes.
+- [newest-epoch-in-the-folder](newest-epoch-in-the-folder.md): why an old cluster file undoes nothing, and who made each epoch.
 - [trusted-disks](trusted-disks.md): the switch that lets any majority serve after a power cut.
 - [self-healing](self-healing.md): stand-ins for a dead node's replicas, on spares that the cluster file already names, and why healed is not whole.
 - [write-offs](write-offs.md): an operator's word is true for one moment. How a replica acts on it later with no clock and no gossip.
@@ -113,6 +125,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [sick-disk](sick-disk.md): committing on any two disks, what else had waited for the third, and a status that said all was well.
 - [disks-that-fill](disks-that-fill.md): all nodes exited together when their disks were full.
 - [backup](backup.md): why a backup copies events and not files, and the bugs that its seeds found.
+- [backup-lag](backup-lag.md): a backup that fell 22 s behind, and comparing old series once.
 - [archive](archive.md): moving old runs to an object store, and what must stay on the disk.
 - [archive-copies](archive-copies.md): three replicas, three copies of the archive.
 - [exact-restores](exact-restores.md): a restore gives exactly the ledger at its time, or is refused.
@@ -152,6 +165,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [unequal-machines](unequal-machines.md): hot groups on the fastest machines, shared reads, and packets that only acknowledged.
 - [local-cluster](local-cluster.md): starting, killing and finding processes on one host.
 - [upgrades](upgrades.md): one format for folders and frames, and how it is frozen.
+- [one-format](one-format.md): one format at run time, in place of rolling upgrades between formats.
 - [credentials-that-rotate](credentials-that-rotate.md): changing a token failed payments, and any payer could mint money.
 - [signed-epochs](signed-epochs.md): an epoch of the cluster file must prove that it was chosen.
 
@@ -175,6 +189,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 
 **Checking**
 - [simulation](simulation.md): what the simulator does, and how we know that it can fail.
+- [stages-of-ci](stages-of-ci.md): the stages of CI, and what each costs.
 - [simulated-costs](simulated-costs.md): work takes time in the simulator, and how well that predicts real runs.
 - [bugs-found-by-simulation](bugs-found-by-simulation.md): each seed that failed, and why.
 - [store-in-the-simulator](store-in-the-simulator.md): the real store under every seed, a label that was never synced, and why the disk in memory stayed as its model.
