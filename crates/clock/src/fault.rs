@@ -4,7 +4,7 @@ use meridian_time::Span;
 use serde::{Deserialize, Serialize};
 
 /// The first four act on any process's [`Oscillator`](crate::Oscillator), and the next six on a
-/// [`Master`](crate::Master).
+/// [`Master`](crate::master::Master).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {

@@ -1,6 +1,6 @@
 //! Brings a cluster of an earlier release to this one's format, with one restart.
 //!
-//! [`check`] asks the running cluster whether that would go well, and [`migrate`] changes the stopped folders of a host.
+//! [`check()`] asks the running cluster whether that would go well, and [`migrate`] changes the stopped folders of a host.
 //!
 //! **The migration does not rewrite history.** Logs, runs, archives and backups stay as they are. So its time
 //! does not grow with the ledger, and a replica that migrates later has the same digests as its peers.

@@ -6,7 +6,7 @@
 //! A token's share is split by the originals' owners in the same way, since many callers may use one token.
 //!
 //! Each participant also notes the whole of a draw, so its work grows with its groups. That counts here too.
-//! Every draw is charged, however narrow, for what it takes beyond a card capture's [`ALLOWANCE`].
+//! Every draw is charged, however narrow, for what it takes beyond a card capture's `ALLOWANCE`.
 //!
 //! A lookup is as small, and its answer has all those legs. So lookups have such a limit too.
 

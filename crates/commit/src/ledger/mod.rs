@@ -163,7 +163,7 @@ impl<B: Book> Ledger<B> {
         }
     }
 
-    /// Takes note of a test of [parity](crate::parity), and returns its result.
+    /// Takes note of a test of parity, and returns its result.
     #[inline(always)]
     pub fn passes_parity(&mut self, is_intact: bool) -> bool {
         self.note(require(is_intact, FLIPPED));
