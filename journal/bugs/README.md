@@ -381,7 +381,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [import-two-currencies](import-two-currencies.md): `import` paid a row in another currency than its column named.
 - [small-faults-of-commands](small-faults-of-commands.md): four small faults of commands and documents.
 - [console-beside-a-retired-node](console-beside-a-retired-node.md): consoles raised false alarms beside a drained node.
-- [status-waits-for-a-stranger](status-waits-for-a-stranger.md) †: `status` hangs behind a starved process of the host.
+- [status-waits-for-a-stranger](status-waits-for-a-stranger.md): `status` hangs behind a starved process of the host.
 
 ## Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.

@@ -13,6 +13,10 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 
+/// Reading a command line takes a lock that a starved process can hold for minutes. So a process whose program
+/// has another name, and can only be a renamed copy, is waited for no longer than this.
+const STRANGERS_PATIENCE: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lifetime {
     /// It dies with the process that started it, however that ends.
@@ -102,19 +106,33 @@ fn running_in(proc: &Path, cluster_file: &Path) -> BTreeMap<String, Process> {
     else {
         return BTreeMap::new();
     };
-    let me = rustix::process::geteuid();
-    let member = |entry: std::io::Result<std::fs::DirEntry>| {
-        let entry = entry.ok()?;
-        let pid = entry.file_name().to_str()?.parse().ok()?;
-        let (name, file) = role_of(&std::fs::read_to_string(entry.path().join("cmdline")).ok()?)?;
-        let ours = (me.is_root() || entry.metadata().ok()?.uid() == me.as_raw())
-            && entry.path().join("cwd").join(file).canonicalize().ok()? == cluster_file;
-        Some((name, Process::with_pid(pid).filter(|_| ours)?))
+    let own_program = std::env::current_exe().ok();
+    let is_likely = |folder: &PathBuf| {
+        std::fs::read_link(folder.join("exe")).is_ok_and(|program| {
+            program.file_name().is_some_and(|it| it.to_string_lossy().contains("meridian"))
+                || own_program.as_ref() == Some(&program)
+        })
     };
-    let mut members: Vec<_> = entries.filter_map(member).collect();
+    let (likely, strangers): (Vec<_>, Vec<_>) =
+        entries.filter_map(|it| Some(it.ok()?.path())).partition(is_likely);
+    let ((found, renamed), file) = (mpsc::channel(), cluster_file.clone());
+    std::thread::spawn(move || {
+        strangers.iter().filter_map(|it| member(it, &file)).try_for_each(|it| found.send(it))
+    });
+    let mut members = Vec::from_iter(likely.iter().filter_map(|it| member(it, &cluster_file)));
+    members.extend(std::iter::from_fn(|| renamed.recv_timeout(STRANGERS_PATIENCE).ok()));
     // Of two with one name the older has the ports, and the younger is about to fail.
     members.sort_by_key(|(_, process)| std::cmp::Reverse(process.started_at_tick));
     members.into_iter().collect()
+}
+
+/// `folder` is a process's in `/proc`.
+fn member(folder: &Path, cluster_file: &Path) -> Option<(String, Process)> {
+    let (pid, me) = (folder.file_name()?.to_str()?.parse().ok()?, rustix::process::geteuid());
+    let (name, file) = role_of(&std::fs::read_to_string(folder.join("cmdline")).ok()?)?;
+    let ours = (me.is_root() || folder.metadata().ok()?.uid() == me.as_raw())
+        && folder.join("cwd").join(file).canonicalize().ok()? == cluster_file;
+    Some((name, Process::with_pid(pid).filter(|_| ours)?))
 }
 
 /// The name and the cluster file in the command line of a reference, master or node.
@@ -173,23 +191,29 @@ mod tests {
 
     /// A pipe stands in for the command line of a starved process, which cannot be read until that runs again.
     #[test]
-    #[should_panic(expected = "it waits for a stranger")]
-    fn known_bug_a_starved_stranger_holds_up_the_search_for_processes() {
+    fn a_starved_stranger_does_not_hold_up_the_search_for_processes() {
+        use std::os::unix::fs::symlink;
         let proc = std::env::temp_dir().join(format!("meridian-proc-{}", std::process::id()));
-        let pipe = proc.join("1/cmdline");
-        std::fs::create_dir_all(proc.join("1")).unwrap();
+        let (node, pipe) = (proc.join(std::process::id().to_string()), proc.join("0/cmdline"));
+        std::fs::create_dir_all(&node).unwrap();
+        std::fs::write(node.join("cmdline"), "m\0node\0--cluster\0.\0--name\0n").unwrap();
+        symlink(&proc, node.join("cwd")).unwrap();
+        symlink("/bin/renamed", node.join("exe")).unwrap();
+        let search = || Vec::from_iter(running_in(&proc, &proc).into_keys());
+        let began = Instant::now();
+        while search().is_empty() {
+            assert!(began.elapsed().as_secs() < 60, "a renamed program is not found");
+        }
+
+        std::fs::remove_file(node.join("exe")).unwrap();
+        symlink("/bin/meridian", node.join("exe")).unwrap();
+        std::fs::create_dir(proc.join("0")).unwrap();
         assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
-        let (ended, first) = mpsc::channel();
-        let (opened, folder) = (ended.clone(), proc.clone());
-        // This returns once the pipe has a reader, and the open end keeps that one waiting.
-        std::thread::spawn(move || opened.send(Some(std::fs::File::create(pipe).unwrap())));
-        std::thread::spawn(move || {
-            running_in(&folder, &folder);
-            ended.send(None)
-        });
-        let waits = first.recv().unwrap().is_some();
-        std::fs::remove_dir_all(proc).unwrap();
-        assert!(!waits, "it waits for a stranger");
+        let ((ended, names), folder) = (mpsc::channel(), proc.clone());
+        std::thread::spawn(move || ended.send(running_in(&folder, &folder)));
+        let names = names.recv_timeout(Duration::from_secs(60)).expect("it waits for a stranger");
+        std::fs::remove_dir_all(&proc).unwrap();
+        assert_eq!(Vec::from_iter(names.into_keys()), ["n"]);
     }
 
     #[test]
