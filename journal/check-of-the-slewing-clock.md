@@ -10,7 +10,7 @@ Reading found every one of these. Random faults found none.
 | run | the new clock | 0.4.0 | since |
 |---|---|---|---|
 | Two regions first start above their sources, as after an upgrade or a restore. | In 3 runs of 5 each began its own time, and about a tenth of the answers were up to 19 ms too low. Nothing had failed, and `status` exited with 0. | In order. | Mended: the first region chooses. |
-| Two regions' masters are released at once, or one region's start on empty disks during a cut. | The regions were 18 and 30 ms apart for good. | Not run. | See the known issues. |
+| Two regions' masters are released at once, or one region's start on empty disks during a cut. | The regions were 18 and 30 ms apart for good. | Not run. | Mended. |
 | The sources step by a second, `liars` of them miss it, and a master is dead. | `clockbound` published a bound of 1 ms that was a second off. | Unknown bound. | Mended. |
 | A master's counter stands still for 200 ms beside `liars` dead masters. | Payments stopped, and had not resumed a minute later. | 0.7 s. | See the known issues. |
 | Three masters' counters stand still in turn. | Payments stopped for 14 s, or the time ended 90 ms wrong. | 0.1 s. | Mended. |
