@@ -509,6 +509,20 @@ fn known_bug_a_host_with_one_of_three_masters_reboots_slowly_beside_a_dead_host(
     assert!(bank.world.now() - back < ms(3_000), "the clocks wait for the rebooted master");
 }
 
+/// The masters ask for an overlap of two in case a disk is old, although the operator has stated that none is.
+#[test]
+#[should_panic(expected = "the masters wait for an operator")]
+fn known_bug_trusted_disks_do_not_let_two_of_three_masters_restart_the_time() {
+    let mut shape = Shape { liars: 1, lanes: 2, ..Shape::default() };
+    shape.limits.trusts_disks = true;
+    let mut bank = Bank::open(shape, None).unwrap();
+    bank.kill([C]);
+    bank.world.inject(Fault::Master { region: 0, master: 2, fault: None, length: ms(600_000) });
+    (0..2).for_each(|master| bank.world.inject(reboot_of(master)));
+    [A, B].into_iter().for_each(|node| reboot(&mut bank, node, Loss::Unsynced, ms(1)).unwrap());
+    assert!(time_within(&mut bank, 60_000, B).is_some(), "the masters wait for an operator");
+}
+
 /// Node 0 is frozen through a step that hides in the round trip to region 2, whose nodes hear no more from their masters.
 #[test]
 fn a_step_that_hides_in_slow_answers_keeps_the_order() -> Ending {
