@@ -166,6 +166,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [unequal-machines](unequal-machines.md): hot groups on the fastest machines, shared reads, and packets that only acknowledged.
 - [local-cluster](local-cluster.md): starting, killing and finding processes on one host.
 - [upgrades](upgrades.md): one format for folders and frames, and how it is frozen.
+- [check-of-the-upgrade](check-of-the-upgrade.md): an independent test of the upgrade, even voters and the fence, and the fault tests that became less strict.
 - [one-format](one-format.md): one format at run time, in place of rolling upgrades between formats.
 - [credentials-that-rotate](credentials-that-rotate.md): changing a token failed payments, and any payer could mint money.
 - [signed-epochs](signed-epochs.md): an epoch of the cluster file must prove that it was chosen.

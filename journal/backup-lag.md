@@ -19,6 +19,9 @@ So the point 1 s back kept its phase among the transfers, and could miss the wat
 
 With 1 s segments the sum is 1 s of waiting, up to 1.12 s for the segment, 15 ms of the feed's own delay and two writes to the store. That left under 0.4 s for S3, so the segments were shortened.
 
+**Measured,** in one run on three cores of a busy machine: `peak` at 25,000 a second on 10M wallets for 70 s. After the first three seconds the backup was 1.81 to 2.05 s behind just before each segment.
+In those first seconds it was up to 4.4 s behind, since a new connection audits the ledger twice, and the wallets were being opened.
+
 **The last second stays unstored.** A decline can take its place in the feed up to 1 s after the timestamp that its payer was told. A segment that ended later could restore a ledger which has forgotten a decline, and a resend would then pay.
 
 **The metric** is on the nodes, and not on `backup`, since a process that has died exports nothing. It reads only `head`. The console's listing takes a request for each thousand objects, and rests ten times as long, so its figure would be minutes old on a large backup.
