@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use std::sync::LazyLock;
+use std::thread;
+
 use meridian_model::*;
 use meridian_sim::{Call, Fault, Options, Shape, Violation, World};
 use meridian_time::{Span, Timestamp};
@@ -174,20 +177,29 @@ fn leaders_are_elected_and_handed_over_when_a_round_trip_outlasts_the_timeouts()
     Ok(())
 }
 
-/// A strong read waits for the slowest Prepare on its wallet, whoever owns it. One seed can pass by luck.
+/// A strong read waits for the slowest Prepare on its wallet, whoever owns it. The known bug below shows in about one
+/// seed of four, and any change of timing changes which. A fault of the guard against it shows in most.
 #[test]
-fn a_few_starved_payers_do_not_block_the_merchants_reads() -> Result<(), Violation> {
-    (1..=3).try_for_each(starve_a_few_payers)
+fn a_few_starved_payers_do_not_block_the_merchants_reads() {
+    let served = &*MERCHANTS_READS_SERVED;
+    assert!(served.iter().filter(|&&it| it >= 90).count() >= 10, "{served:?}% were served");
 }
 
-/// About one seed in five shows it, and any change of timing changes which. Each takes seconds, so a likely one is first.
 #[test]
 #[should_panic(expected = "% were served")]
 fn known_bug_starved_payers_can_block_the_merchants_reads() {
-    (27..50).chain(4..27).try_for_each(starve_a_few_payers).unwrap();
+    let served = &*MERCHANTS_READS_SERVED;
+    assert!(served.iter().all(|&it| it >= 90), "{served:?}% were served");
 }
 
-fn starve_a_few_payers(seed: u64) -> Result<(), Violation> {
+/// The share in percent, for each of 16 seeds. Each takes half a minute.
+static MERCHANTS_READS_SERVED: LazyLock<Vec<usize>> = LazyLock::new(|| {
+    let runs =
+        Vec::from_iter((1..=16).map(|seed| thread::spawn(move || starve_a_few_payers(seed))));
+    runs.into_iter().map(|it| it.join().unwrap().unwrap()).collect()
+});
+
+fn starve_a_few_payers(seed: u64) -> Result<usize, Violation> {
     let mut stage = Stage::from_seed(seed)?;
     stage.starve(30..33, Span::from_micros(10), 8);
     stage.offer(8)?;
@@ -195,9 +207,8 @@ fn starve_a_few_payers(seed: u64) -> Result<(), Violation> {
     let is_read = |call: &&Call| matches!(call.request, Request::Balances { .. });
     let reads = stage.sent_in(2..6).filter(is_read).filter(|call| names_merchant(call));
     let served = percent(reads, |call| is_served_within(call, SECOND * 2));
-    assert!(served >= 90, "seed {seed}: {served}% were served");
     stage.world.run_for(SECOND * 7)?;
-    stage.world.judge()
+    stage.world.judge().map(|()| served)
 }
 
 /// Its first answers are seconds late, but by the time that it leads again that is long over.

@@ -180,20 +180,27 @@ fn a_paused_handover_target_does_not_unseat_the_leader_when_it_wakes() -> Result
     stage.judge()
 }
 
+/// A takeover lasts a millisecond, so whether a request for its group arrives just then depends on the seed.
 #[test]
 fn requests_queued_at_a_handover_target_that_dies_are_served_elsewhere() -> Result<(), Violation> {
-    let mut stage = Stage::new(quick(), 1)?;
-    stage.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: Span::from_secs(1) });
-    stage.world.run_for(Span::from_secs(2))?;
-    while stage.count("handovers") == 0 {
-        stage.load(GAP)?;
+    let mut queued = 0;
+    for seed in 1..=8 {
+        let mut stage = Stage::new(quick(), seed)?;
+        let crash = |length| Fault::Crash { node: 0, loss: Loss::Unsynced, length };
+        stage.world.inject(crash(Span::from_secs(1)));
+        stage.world.run_for(Span::from_secs(2))?;
+        while stage.count("handovers") == 0 {
+            stage.load(GAP)?;
+        }
+        stage.world.inject(Fault::SlowDisk { node: 0, length: Span::from_secs(1) });
+        stage.load(Span::from_millis(50))?;
+        queued += stage.count("messages_kept");
+        stage.world.inject(crash(Span::from_secs(3)));
+        assert!(stage.longest_wait()? < Span::from_secs(1), "seed {seed}");
+        stage.judge()?;
     }
-    stage.world.inject(Fault::SlowDisk { node: 0, length: Span::from_secs(1) });
-    stage.load(Span::from_millis(50))?;
-    assert!(stage.count("messages_kept") > 0);
-    stage.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: Span::from_secs(3) });
-    assert!(stage.longest_wait()? < Span::from_secs(1));
-    stage.judge()
+    assert!(queued > 0, "no request was queued");
+    Ok(())
 }
 
 /// The leader ceases to hear its handover target, and then everyone, at each step of a handover. It calls that off
