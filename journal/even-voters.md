@@ -87,3 +87,8 @@ The flag and that for damage exclude each other, so they now share one byte, and
 | The simulator's check that a term and an index name one entry | In an even group a restored leader's second entry may reach a minority. There the check is that all replicas apply the same one. Odd groups are judged as before. |
 | The simulator's check of erasures | In an even group a damaged replica may be erased once half of the voters have all that it had. |
 | The seeds' alarms | A fork, or the refill of a follower that took a second entry, is no alarm in a seed that restores a machine with no signal. Only even groups get those. |
+
+## A false alarm
+
+One seed in 2,500 tripped `messages_refused`. A damaged voter of four was erased and started anew by two followers, while its starved leader was out of reach. That leader's heartbeats still named
+entries which the erased copy had acknowledged, and were called impossible. They were dropped, which is right. A replica that is refilling now drops them with no alarm.

@@ -121,7 +121,8 @@ fn each_safeguard_is_missed_within_500_seeds() {
     let rare = [&rare[..], &["few-stand-ins", "ask-spares", "backers"]].concat();
     // Only one seed in eight steps the sources, and `timekeeping` runs those.
     let rare = [&rare[..], &["mark-log", "slewing", "floor", "fresh-reading"]].concat();
-    let rare = [&rare[..], &["joining", "read-round"]].concat();
+    // The cover matters only for a step that no master sees, which `clocks/small_steps.rs` aims at.
+    let rare = [&rare[..], &["cover", "read-round"]].concat();
     // It guards against two wrong clocks, and the oracle then excuses the order.
     let rare = [&rare[..], &["third-clock"]].concat();
     for (name, safeguard) in Safeguard::ALL.into_iter().filter(|it| !rare.contains(&it.0)) {

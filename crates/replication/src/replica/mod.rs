@@ -379,6 +379,7 @@ impl Replica {
         let mut copy_from = None;
         match message.msg_type {
             _ if self.is_recovering() => return None,
+            MessageType::MsgHeartbeat if self.is_for_erased_copy(&message) => return None,
             _ if self.is_contradicted_by(&message) => {
                 validation::refuse(lane, self.group);
                 return None;

@@ -65,6 +65,12 @@ fn decodes(entry: &Entry) -> bool {
 }
 
 impl Replica {
+    /// Followers may start a replica anew while its leader is out of reach. Until that leader learns of it, its
+    /// heartbeats rightly name entries that the erased copy had acknowledged.
+    pub(super) fn is_for_erased_copy(&self, heartbeat: &Message) -> bool {
+        self.is_refilling() && heartbeat.commit > self.raft.raft.raft_log.last_index()
+    }
+
     /// Whether the message cannot be true if our own log and term are.
     pub(super) fn is_contradicted_by(&self, message: &Message) -> bool {
         let (raft, is_current) = (&self.raft.raft, message.term == self.term());
