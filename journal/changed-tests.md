@@ -92,3 +92,9 @@ Lost refunds were [mended later](backup.md#a-lost-refund).
 | The other examples of `money/tests/rules` | They are in `features.rs`. |
 | The rot of one replica, the rival operators, the oracles for operations and the feed, and the expired hold in `serial.rs` | They mend the check or add to it. |
 | `census.cases`, `generations.cases`, the races of operations, `checkers/` and the other tests on real processes | They follow the design as built, or add cases. |
+
+## A calm beside slow checkpoints
+
+One seed in 4,000 ended with a lead that had not returned to its usual node after 90 s. Every request had its outcome. The seed had drawn checkpoints of up to 447 ms, for six groups and a limit of 500 bytes.
+So some checkpoint was over a second old every few seconds, each node in turn was sick by its writes, and each relapse kept its leads away for longer, up to 60 s. That is the documented policy, and its code had not changed.
+The check assumed that all faults had stopped. Now, if only the settling is overdue and checkpoints take over 350 ms, they become quick and the check waits once more. No other seed tells another story.

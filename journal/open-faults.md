@@ -56,3 +56,11 @@ None of these has been tried.
 - The simulator [founds no group on a restored backup](backup.md#not-done). Only the tests on real processes do.
 - Only QEMU has [restored a real guest](../checkers/restore/README.md).
 - The simulator's [median near capacity](simulated-costs.md#a-third-round) is up to five times too low.
+
+## Since the masters slew
+
+- **Seed 13177 of the masters' own world misorders.** It is probably the listed late step that could have hidden in drift, but that is not proved. Each sweep of 3,000 to 4,000 fresh seeds found one to four failures before the last fixes, and no fresh sweep followed them.
+- **Three rules have no model:** mending a stopped counter from the peers, seconding a restart without a source, and moving the masters that run inside nodes.
+- **A restart of the time that changes the offset** waited about 7 s longer than documented. The cause is not known.
+- **`move-masters --without-majority`** once said that a master had nowhere to go, beside three paused nodes.
+- **With even voters across regions,** the simulated p99 of reads at 10,000 a second rose from 95 to 122 ms. The cause is not known.

@@ -45,6 +45,8 @@ use workload::Workload;
 
 /// How long a cluster without faults may take to finish everything. It needs a small part of this.
 const CALM_MAX: Span = secs(90);
+/// With a longer delay, a few checkpoints in a row can take over a second, which makes a node sick.
+const SLOW_CHECKPOINT: Span = millis(350);
 /// The operator gives the cluster this long after the last fault to mend itself.
 const OPERATOR_PATIENCE: Span = secs(5);
 /// The counters of the replicas' checks of themselves, of each other and of messages. No seed's faults may trip one.
@@ -352,8 +354,12 @@ impl Run {
         spread
     }
 
+    fn waits_only_beside_slow_checkpoints(&self) -> bool {
+        self.world.shape.checkpoint_delay > SLOW_CHECKPOINT && self.clients.unfinished().is_none()
+    }
+
     /// Runs until the clients have finished and, if asked, the cluster is at rest.
-    fn calm(&mut self, quiet_from: Timestamp, settle: bool) -> Result<(), Violation> {
+    fn calm(&mut self, mut quiet_from: Timestamp, settle: bool) -> Result<(), Violation> {
         loop {
             self.run_for(millis(200))?;
             let waited = self.world.now() - quiet_from;
@@ -365,6 +371,12 @@ impl Run {
             let unsettled = || self.world.unsettled().filter(|_| settle);
             match self.clients.unfinished().or_else(unsettled) {
                 None => return Ok(()),
+                // Its store is the one fault that has not stopped, and nodes rightly lend their leads for that.
+                Some(_) if waited > CALM_MAX && self.waits_only_beside_slow_checkpoints() => {
+                    self.world.narrate(format_args!("the checkpoints become quick"));
+                    self.world.shape.checkpoint_delay = Shape::default().checkpoint_delay;
+                    quiet_from = self.world.now();
+                }
                 Some(what) if waited > CALM_MAX => {
                     let what = self.world.unsettled().unwrap_or(what);
                     return Err(Violation { check: Check::Progress, what });
