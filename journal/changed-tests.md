@@ -97,4 +97,9 @@ Lost refunds were [mended later](backup.md#a-lost-refund).
 
 One seed in 4,000 ended with a lead that had not returned to its usual node after 90 s. Every request had its outcome. The seed had drawn checkpoints of up to 447 ms, for six groups and a limit of 500 bytes.
 So some checkpoint was over a second old every few seconds, each node in turn was sick by its writes, and each relapse kept its leads away for longer, up to 60 s. That is the documented policy, and its code had not changed.
-The check assumed that all faults had stopped. Now, if only the settling is overdue and checkpoints take over 350 ms, they become quick and the check waits once more. No other seed tells another story.
+The check assumed that all faults had stopped. Now, if a lent lead is all that is unsettled and checkpoints take over 350 ms, they become quick and the check waits once more. No other seed tells another story.
+
+## A reboot just after a drain
+
+`all_restart_after_two_dead_machines_were_drained…` passed on a busy machine, and failed on an idle one. It rebooted all voters 0.2 s after `drain --no-wait`, before the group had logged the new file.
+Such a start must hear every node that the old file listed, which included the two dead ones. The test is about the clocks, so it now waits for the drain to settle first.

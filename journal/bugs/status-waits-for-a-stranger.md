@@ -12,3 +12,5 @@ passing them over would hide a cluster that a renamed binary has started. It bec
 A starved process whose program is named like Meridian still holds the search up.
 
 **The test** is `a_starved_stranger_does_not_hold_up_the_search_for_processes`.
+
+**What is left.** The thread reads the others in turn. So beside a starved process, a node that a renamed binary has started can be missed, where the search used to wait.

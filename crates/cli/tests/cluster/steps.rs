@@ -165,6 +165,8 @@ fn all_restart_after_two_dead_machines_were_drained_and_need_no_write_off() {
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     ["node3", "node4"].iter().for_each(|it| cluster.fleet.kill(it).unwrap());
     cluster.run("drain node3 node4 --no-wait").succeeds();
+    // Until the group has logged that file, a reboot of all its voters must hear the nodes that the old one listed.
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
     let paid = cluster.pay(1, &[(1, -10), (2, 10)]).timestamp;
     servers.step_all(-HOUR_MS);
     restart(&mut cluster, &["node0", "node1", "node2"]);

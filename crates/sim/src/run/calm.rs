@@ -12,6 +12,11 @@ impl World {
     /// What keeps the cluster from being at rest, if anything does. At rest each group is on its
     /// wanted nodes and no others, led by the first, with no Prepare open and the same books.
     pub fn unsettled(&self) -> Option<String> {
+        self.unsettled_with(false)
+    }
+
+    /// The same, but any voter may lead if `allows_loans`.
+    pub(crate) fn unsettled_with(&self, allows_loans: bool) -> Option<String> {
         let mut replicas = BTreeMap::<GroupId, Vec<(NodeId, GroupStatus)>>::new();
         for node in self.node_ids() {
             for replica in self.replicas_on(node) {
@@ -20,9 +25,11 @@ impl World {
         }
         let misplaced = (0..).zip(&self.topology.placement).find_map(|(group, placement)| {
             let (wanted, found) = (&placement.wanted, replicas.remove(&group).unwrap_or_default());
+            let leader = found.iter().find(|it| allows_loans && it.1.role == Role::Leader);
+            let leader = leader.map_or(wanted[0], |it| it.0);
             let at_rest = |(node, it): &(NodeId, GroupStatus)| {
                 wanted.contains(node)
-                    && it.role == if *node == wanted[0] { Role::Leader } else { Role::Follower }
+                    && it.role == if *node == leader { Role::Leader } else { Role::Follower }
                     && it.voters.len() == wanted.len()
                     && it.voters.iter().all(|voter| wanted.contains(voter))
                     && it.learners.is_empty()

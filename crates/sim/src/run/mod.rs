@@ -355,7 +355,9 @@ impl Run {
     }
 
     fn waits_only_beside_slow_checkpoints(&self) -> bool {
-        self.world.shape.checkpoint_delay > SLOW_CHECKPOINT && self.clients.unfinished().is_none()
+        self.world.shape.checkpoint_delay > SLOW_CHECKPOINT
+            && self.clients.unfinished().is_none()
+            && self.world.unsettled_with(true).is_none()
     }
 
     /// Runs until the clients have finished and, if asked, the cluster is at rest.

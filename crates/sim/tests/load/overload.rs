@@ -182,7 +182,8 @@ fn leaders_are_elected_and_handed_over_when_a_round_trip_outlasts_the_timeouts()
 #[test]
 fn a_few_starved_payers_do_not_block_the_merchants_reads() {
     let served = &*MERCHANTS_READS_SERVED;
-    assert!(served.iter().filter(|&&it| it >= 90).count() >= 10, "{served:?}% were served");
+    assert!(served.iter().filter(|&&it| it >= 90).count() >= 11, "{served:?}% were served");
+    assert!(served.iter().all(|&it| it >= 45), "{served:?}% were served");
 }
 
 #[test]
