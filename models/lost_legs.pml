@@ -1,4 +1,4 @@
-/* The second half of reconciling: commit/src/leader/lost_legs.rs and shared_listing.rs.
+/* The second half of reconciling: commit/src/leader/repair/lost_legs.rs and shared_listing.rs.
  *
  * An owner has one attempt with a leg in a participant's group. A write-off takes that group back to any
  * earlier state. It then asks the owner for its confirmed transfers, and names those that it never posted.

@@ -1,4 +1,4 @@
-/* The answer about a transfer that is marked as half applied: commit/src/leader/marked.rs.
+/* The answer about a transfer that is marked as half applied: commit/src/leader/repair/marked.rs.
  *
  * The transfer has legs in two other groups. Each may lose its leg and get it back at any time, and a deposed
  * leader of either may believe anything. The owner's leader takes two requests in turn, and answers can be late.

@@ -1,5 +1,5 @@
 /*
- * The repairs of earlier releases' data, as in commit/src/leader/repairs.rs.
+ * The repairs of earlier releases' data, as in commit/src/leader/repair/repairs.rs.
  *
  * A group has two pages of holds and two pages of a peer's journal to read, and any of them may show damage.
  * An earlier release's Prepare is still open, and may take a hold on the first page below zero. The leader reads

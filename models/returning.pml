@@ -1,5 +1,5 @@
 /*
- * A written-off disk that becomes its group's survivor, as in commit/src/leader/histories.rs.
+ * A written-off disk that becomes its group's survivor, as in commit/src/leader/repair/histories.rs.
  *
  * One write-off has taken a transfer from its owner's group and its payee's. The payee's group then has the loss 1,
  * and not the leg. At any time it may be written off again. Its survivor is of the same history, or is the disk

@@ -22,10 +22,10 @@ impl Leadership {
     pub fn flip_bit(&mut self, ledger: &mut Ledger<impl Book>, what: UnderWay) -> Option<()> {
         match what {
             UnderWay::Prepare => ledger.state.prepared.iter_mut().next()?.1.body.flip_bit(),
-            UnderWay::Attempt => self.attempts.iter_mut().next()?.1.flip_bit(),
+            UnderWay::Attempt => self.coordinator.attempts.iter_mut().next()?.1.flip_bit(),
             UnderWay::Claims(wallet) => self.escrow.flip_bit(ledger.book.find(wallet)?),
             UnderWay::Parked(identity) => {
-                self.transfers.get_mut(&identity)?.postings[0].change ^= 32
+                self.coordinator.transfers.get_mut(&identity)?.postings[0].change ^= 32
             }
         }
         Some(())

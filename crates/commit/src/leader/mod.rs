@@ -3,89 +3,62 @@
 //! A tenure starts when the replica leads and has applied its whole log, and all that it keeps is
 //! rebuilt from the ledger then. So a handover, a failover and a called-off handover are one case.
 //!
+//! It plays four parts, each with its own state: `coordinator` of its own transfers, `participant` in other
+//! groups', server of `reads`, and `repair` after a loss. They share `escrow` and the next entry of the log.
+//!
 //! The *floor* is at or above every timestamp in the log, every read served, and every earlier
 //! lease. Each new stamp is above it, which is what makes a read repeatable.
 
-mod agreement;
-mod attempt;
+mod claims;
 mod coordinator;
 mod escrow;
 #[cfg(feature = "sabotage")]
 mod flips;
-mod front_rounds;
-mod full_wallets;
 mod hashing;
-mod histories;
 mod legs;
-mod listing;
-mod lost_legs;
-mod lost_votes;
-mod marked;
+mod limits;
 mod opening;
 mod outbox;
-mod packed;
 mod participant;
-mod pending;
 mod planning;
 mod prefetch;
 mod reads;
-mod recall;
-mod reconcile;
-mod remote_attempts;
-mod repairs;
+mod repair;
 mod reservations;
-mod restart_check;
-mod shared_listing;
 mod stopped;
-mod strong;
 mod tables;
-mod transfers;
 mod turns;
-mod wallet_check;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use meridian_model::{Endpoint, GroupId, Identity, Invalid, NodeId};
 use meridian_protocol::Caller;
-use meridian_protocol::ports::{Book, Safeguard, Serial, Slot};
-use meridian_protocol::sizes::{ENTRY_BYTES_FULL, UNFINISHED_BYTES_MAX};
-use meridian_protocol::terms::{may_have_gone_back, may_have_lost_entries};
-use meridian_protocol::wire::{self, Answer, AttemptId, LedgerMessage, Query, Stamped, Vote};
+use meridian_protocol::ports::{Book, Safeguard, Serial};
+use meridian_protocol::sizes::ENTRY_BYTES_FULL;
+use meridian_protocol::terms::may_have_lost_entries;
+use meridian_protocol::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use crate::Context;
-use crate::ledger::{Draft, Ledger, Posting, PrepareNumber, Prepared, Record};
-use agreement::{AgreementStep, SumChecks};
-use attempt::{Attempts, Prepares};
-use escrow::{
-    Age, ClaimRequest, Claimant, Escrow, EscrowVerdict, Horizon, Place, RetryAges, Waiter,
-};
+use crate::ledger::{Draft, Ledger, PrepareNumber, Prepared, Record};
+use coordinator::Coordinator;
+use escrow::{Age, Claimant, Escrow};
 #[cfg(feature = "sabotage")]
 pub use flips::UnderWay;
-use histories::PeerLosses;
 use legs::LookupError;
-pub use listing::LISTING_PER_TICK;
-use listing::Listings;
-use marked::MarkedRequests;
 use opening::Openings;
-use outbox::Outbox;
 pub use outbox::vote_for_leader;
-use pending::{PendingTransfer, Transfers};
+use participant::Participant;
+use participant::remote_attempts::RemoteAttempt;
 use planning::{Draw, Planning};
-use reads::{BlockedReads, Served};
-use recall::Search;
-use reconcile::Lists;
-use remote_attempts::{RemoteAttempt, RemoteAttempts};
-use repairs::Repairing;
+use reads::Reads;
+use repair::Repair;
+use repair::agreement::AgreementStep;
+pub use repair::listing::LISTING_PER_TICK;
+pub use repair::restart_check::Restart;
 use reservations::Reservations;
-pub use restart_check::Restart;
-use restart_check::RestartChecks;
-use shared_listing::SharedListings;
 use stopped::Idleness;
-use strong::{Overshoots, Unconfirmed};
-use tables::Spares;
 use turns::Turns;
-use wallet_check::PendingWalletCheck;
 
 /// So many Prepares of an entry are followed up together, and their cache misses overlap.
 const PREPARES_AT_ONCE: u64 = 32;
@@ -121,76 +94,32 @@ impl RareAfterCommit {
 
 pub struct Leadership {
     term: u64,
-    /// See [`Restart::unskipped_term`].
-    unskipped_term: u64,
-    /// The highest term that another group knows ours by, and the highest that we have committed an entry after.
-    term_heard_of: u64,
     pub term_to_pass: Option<u64>,
     floor: Timestamp,
     /// The highest timestamp that has been proposed.
     closing: Timestamp,
-    /// The end of the newest lease that this tenure has committed, and of the newest proposed.
-    lease_end: Timestamp,
-    lease_asked: Timestamp,
-    next_sequence: u64,
     next_prepare: PrepareNumber,
     /// The first Prepare that is yet to be committed and followed up.
     next_applied: PrepareNumber,
     /// The Prepares below this are from earlier tenures.
     inherited_below: PrepareNumber,
-    /// What this turn has for other groups.
-    prepares: Prepares,
-    votes: Outbox<Stamped>,
-    commits: Outbox<Stamped>,
-    /// Whether the group has less than its share of what the lane has yet to save. If so, turning
-    /// its remote attempts away would not relieve the lane.
-    pub is_saved_enough: bool,
+    coordinator: Coordinator,
+    participant: Participant,
+    pub reads: Reads,
+    repair: Repair,
     escrow: Escrow,
-    seniority: RetryAges,
-    transfers: Transfers,
     planning: Planning,
     turns: Turns,
     reservations: Reservations,
-    /// Transfers that will be declined in a moment, and the debit that each cannot pay.
-    deferred_declines: Vec<(Identity, Posting)>,
-    wallet_checks: BTreeMap<u64, PendingWalletCheck>,
-    attempts: Attempts,
-    /// Until then, attempts send their credits only once other groups have claimed their debits.
-    careful_until: Monotonic,
-    remote_attempts: RemoteAttempts,
-    searches: VecDeque<Search>,
-    comparisons: SumChecks,
-    restart_checks: RestartChecks,
-    lists: Lists,
-    listings: Listings,
-    shared_listings: SharedListings,
-    marked: MarkedRequests,
-    repairing: Repairing,
-    peer_losses: PeerLosses,
-    spare_transfers: Spares<PendingTransfer>,
-    /// The careful remote attempts that were parked, when each is next held to wait-die, and how many times
-    /// it will be let off.
-    patient: VecDeque<(Monotonic, AttemptId, u8)>,
-    /// See [`full_wallets`]. Some may have ended since.
-    awaiting_room: BTreeSet<AttemptId>,
-    /// Transfers that have lost, and when each is tried again.
-    resting: BTreeSet<(Monotonic, Identity)>,
-    expire_at: Monotonic,
-    ask_stopped_at: Monotonic,
+    openings: Openings,
     idleness: Idleness,
     /// Since the last thorough sweep. Between two batches the tables are empty, which tells nothing.
     most_under_way: usize,
-    openings: Openings,
-    reads: BlockedReads,
-    served: Served,
-    overshoots: Overshoots,
-    pub unconfirmed: Unconfirmed,
-    /// A follower may know so many of the entries that we have yet to apply to be committed.
-    pub announced_ahead: usize,
+    /// Whether the group has less than its share of what the lane has yet to save. If so, turning
+    /// its remote attempts away would not relieve the lane.
+    pub is_saved_enough: bool,
     /// New transfers and openings are rejected.
     pub lacks_disk_room: bool,
-    /// Something has happened that a blocked read may have been waiting for.
-    reads_dirty: bool,
     /// Records not yet proposed. Unless something waits for one, they ride on the next that is.
     batch: Draft,
     batch_awaited: bool,
@@ -220,64 +149,28 @@ impl Leadership {
         let state = &ledger.state;
         let leased =
             if lane.turn.keeps(Safeguard::Lease) { state.lease_end } else { Timestamp::ZERO };
-        let next_sequence =
-            if state.next_serial.term == term { state.next_serial.sequence } else { 0 };
+        let (seed, next_prepare) = (lane.turn.config.seed, state.prepared.next_number());
         let mut leadership = Box::new(Self {
             term,
-            unskipped_term: term,
-            term_heard_of: term,
             term_to_pass: None,
             floor: state.closed.max(leased),
             closing: state.closed,
-            lease_end: Timestamp::ZERO,
-            lease_asked: Timestamp::ZERO,
-            next_sequence,
-            next_applied: state.prepared.next_number(),
-            next_prepare: state.prepared.next_number(),
-            inherited_below: state.prepared.next_number(),
-            prepares: Prepares {
-                outbox: Outbox::new(LedgerMessage::Prepares),
-                watermark: ledger.watermark(),
-            },
-            votes: Outbox::new(LedgerMessage::Votes),
-            commits: Outbox::new(LedgerMessage::Commits),
-            is_saved_enough: true,
-            escrow: Escrow::new(lane.turn.profile.starving, lane.turn.config.seed),
-            seniority: RetryAges::new(lane.turn.config.seed),
-            transfers: Transfers::new(lane.turn.config.seed),
-            planning: Planning::new(lane.turn.config.seed),
-            reservations: Reservations::new(lane.turn.config.seed),
+            next_prepare,
+            next_applied: next_prepare,
+            inherited_below: next_prepare,
+            coordinator: Coordinator::new(term, ledger, lane.turn),
+            participant: Participant::new(lane.turn.now, next_prepare),
+            reads: Reads::new(seed),
+            repair: Repair::new(term),
+            escrow: Escrow::new(lane.turn.profile.starving, seed),
+            planning: Planning::new(seed),
             turns: Turns::default(),
-            deferred_declines: vec![],
-            wallet_checks: BTreeMap::new(),
-            attempts: Attempts::new(Serial { term, sequence: next_sequence }),
-            careful_until: Monotonic::ZERO,
-            remote_attempts: RemoteAttempts::new(lane.turn.now, state.prepared.next_number()),
-            searches: VecDeque::new(),
-            comparisons: SumChecks::default(),
-            restart_checks: RestartChecks::default(),
-            lists: Lists::default(),
-            listings: Listings::new(),
-            shared_listings: SharedListings::new(),
-            marked: MarkedRequests::new(),
-            repairing: Repairing::default(),
-            peer_losses: PeerLosses::new(),
-            spare_transfers: Spares::default(),
-            patient: VecDeque::new(),
-            awaiting_room: BTreeSet::new(),
-            resting: BTreeSet::new(),
-            expire_at: lane.turn.now + meridian_protocol::timing::EXPIRY,
-            ask_stopped_at: Monotonic::ZERO,
+            reservations: Reservations::new(seed),
+            openings: Openings::default(),
             idleness: Idleness::default(),
             most_under_way: 0,
-            openings: Openings::default(),
-            reads: BlockedReads::new(lane.turn.config.seed),
-            served: Served::default(),
-            overshoots: Overshoots::default(),
-            unconfirmed: Unconfirmed::default(),
-            announced_ahead: 0,
+            is_saved_enough: true,
             lacks_disk_room: false,
-            reads_dirty: false,
             batch: Draft::default(),
             batch_awaited: false,
             batches_proposed: 0,
@@ -301,9 +194,9 @@ impl Leadership {
 
     /// Whether a sweep could find anything to do.
     pub fn is_busy(&self) -> bool {
-        self.attempts.len() + self.remote_attempts.len() + self.reads.len() + self.batch.len() > 0
-            || self.transfers.len() > 0
-            || !self.searches.is_empty()
+        self.coordinator.is_busy()
+            || self.participant.is_busy()
+            || self.reads.blocked.len() + self.batch.len() > 0
             || self.escrow.has_alarms()
             || !self.turns.is_empty()
     }
@@ -331,8 +224,9 @@ impl Leadership {
         self.batches_proposed += 1;
         self.unapplied.push_back((now, entry.len(), self.closing));
         self.unapplied_bytes += entry.len();
-        self.most_under_way =
-            self.most_under_way.max(self.transfers.len() + self.remote_attempts.len());
+        self.most_under_way = self
+            .most_under_way
+            .max(self.coordinator.transfers.len() + self.participant.remote_attempts.len());
         Some(entry)
     }
 
@@ -409,7 +303,10 @@ impl<B: Book> Leader<'_, B> {
                 Draw::Own(identity)
             } else {
                 self.leadership.note_remote_draw(original, attempt);
-                self.leadership.remote_attempts.insert(prepare, RemoteAttempt::inherited(attempt));
+                self.leadership
+                    .participant
+                    .remote_attempts
+                    .insert(prepare, RemoteAttempt::inherited(attempt));
                 Draw::Remote(attempt)
             };
             if let Some(plan) = plan {
@@ -474,26 +371,15 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    /// A leader that has merely been deposed commits nothing more. If we still do, that term was of a history
-    /// which a write-off has given up, and other groups will ignore our attempts until we are above it.
-    #[cold]
-    fn hear_of_term(&mut self, term: u64) {
-        if term > self.leadership.term_heard_of && may_have_gone_back(self.leadership.term, term) {
-            self.leadership.term_heard_of = term;
-            self.leadership
-                .log_then(&Record::Close(Timestamp::ZERO), RareAfterCommit::Outdated(term));
-        }
-    }
-
     /// The oldest batch that this tenure proposed has been applied to the ledger.
     pub fn applied(&mut self) {
         self.leadership.batches_applied += 1;
         self.leadership.unapplied_bytes -=
             self.leadership.unapplied.pop_front().map_or(0, |it| it.1);
         self.leadership.batch.forget_oldest();
-        self.leadership.reads_dirty = true;
+        self.leadership.reads.are_dirty = true;
         let applied = self.leadership.batches_applied;
-        self.leadership.overshoots.end_entry(self.ledger.state.closed);
+        self.leadership.reads.overshoots.end_entry(self.ledger.state.closed);
         self.follow_up_prepares();
         while let Some((_, then)) =
             self.leadership.then.pop_front_if(|(batch, _)| *batch <= applied)
@@ -534,7 +420,7 @@ impl<B: Book> Leader<'_, B> {
             RareAfterCommit::Denied(to, wallet_check, why) => self.deny(to, &wallet_check, why),
             RareAfterCommit::Answer(caller, after, answer) => self.answer(caller, after, answer),
             RareAfterCommit::Opened => self.leadership.openings.finish_oldest(),
-            RareAfterCommit::Leased(end) => self.leadership.lease_end = end,
+            RareAfterCommit::Leased(end) => self.leadership.reads.lease_end = end,
             RareAfterCommit::Outdated(term) => self.leadership.term_to_pass = Some(term),
             RareAfterCommit::Agreement(step) => self.follow_up_agreement(*step),
         }
@@ -543,7 +429,8 @@ impl<B: Book> Leader<'_, B> {
     /// Gives another chance to whatever waited for this turn's events, and sends the batches that the turn has filled.
     /// It is due after every other call.
     pub fn wake(&mut self) {
-        if !self.leadership.awaiting_room.is_empty() && self.leadership.reads_dirty {
+        if !self.leadership.participant.awaiting_room.is_empty() && self.leadership.reads.are_dirty
+        {
             self.retry_awaiting_room();
         }
         if self.leadership.escrow.has_alarms() {
@@ -562,14 +449,14 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         self.give_up_front_rounds();
-        if std::mem::take(&mut self.leadership.reads_dirty) {
+        if std::mem::take(&mut self.leadership.reads.are_dirty) {
             self.retry_reads();
         }
         self.note_flips_in_escrow();
         self.answer_confirmed();
         self.send_batches();
-        self.leadership.attempts.tidy();
-        self.leadership.remote_attempts.tidy();
+        self.leadership.coordinator.attempts.tidy();
+        self.leadership.participant.remote_attempts.tidy();
     }
 
     /// Before anything that was ruled is told or proposed.
@@ -580,54 +467,16 @@ impl<B: Book> Leader<'_, B> {
 
     /// Commits go first, since a Prepare may spend what they pay.
     fn send_batches(&mut self) {
-        self.leadership.commits.flush(self.lane.peers);
-        self.leadership.votes.flush(self.lane.peers);
-        self.leadership.prepares.outbox.flush(self.lane.peers);
-    }
-
-    fn serve_queue(&mut self, slot: Slot) {
-        let time = self.lane.order.clock.map_or(Timestamp::ZERO, |own| own.earliest);
-        // Serving the queue posts nothing. Should a hold expire meanwhile, the rulings notice.
-        let wallet = crate::money::wallet_of(&self.ledger.book, slot, self.leadership.floor);
-        self.leadership.escrow.review(
-            wallet,
-            slot,
-            (self.lane.turn.now, time),
-            &mut self.lane.turn.counters,
-        );
-        let overriding = self.leadership.escrow.overriding_waiters(slot);
-        overriding.into_iter().for_each(|waiter| self.retry(waiter));
-        let (horizon, mut after) = (self.horizon(), None);
-        while let Some(turn) = self.leadership.escrow.next_affordable(wallet, slot, horizon, after)
-        {
-            self.retry(turn.1);
-            after = Some(turn);
-        }
-        let short = self.leadership.escrow.survey(wallet, slot, self.leadership.floor, horizon);
-        short.into_iter().for_each(|waiter| self.retry(waiter));
-        let mut tried = None;
-        while let Some(first) =
-            self.leadership.escrow.first_waiter(slot).filter(|&it| Some(it) != tried)
-        {
-            self.retry(first);
-            tried = Some(first);
-        }
-        let overtaken = self.leadership.escrow.overtaken_remote_attempts(slot);
-        overtaken.into_iter().for_each(|attempt| self.evict_remote(attempt));
-    }
-
-    fn retry(&mut self, waiter: Waiter) {
-        match waiter {
-            Waiter::Own(identity) => self.retry_own(identity),
-            Waiter::RemoteAttempt(attempt) => self.retry_remote(attempt),
-        }
+        self.leadership.coordinator.commits.flush(self.lane.peers);
+        self.leadership.participant.votes.flush(self.lane.peers);
+        self.leadership.coordinator.prepares.outbox.flush(self.lane.peers);
     }
 
     /// Logs what was left to ride. If `thorough`, it also looks over all that is under way, to send
     /// again what seems lost and give up on what is too old.
     pub fn sweep(&mut self, thorough: bool) {
-        self.leadership.prepares.watermark = self.ledger.watermark();
-        self.leadership.overshoots.forget(self.ledger.safe_time());
+        self.leadership.coordinator.prepares.watermark = self.ledger.watermark();
+        self.leadership.reads.overshoots.forget(self.ledger.safe_time());
         self.apply_deferred_wait_die();
         self.retry_after_backoff();
         self.sweep_turns();
@@ -640,16 +489,12 @@ impl<B: Book> Leader<'_, B> {
             self.expire_parked();
             self.leadership.sweep_planning(self.lane.turn.now);
             self.leadership.sweep_reservations(self.lane.turn.now);
-            self.leadership.reads.mark_all_dirty();
-            self.leadership.reads_dirty = true;
+            self.leadership.reads.blocked.mark_all_dirty();
+            self.leadership.reads.are_dirty = true;
             let needed = std::mem::take(&mut self.leadership.most_under_way);
-            self.leadership.transfers.shrink(needed);
-
-            self.leadership.remote_attempts.shrink(needed);
-            self.leadership.prepares.outbox.shrink(needed);
-            self.leadership.commits.shrink(needed);
+            self.leadership.coordinator.shrink(needed);
+            self.leadership.participant.remote_attempts.shrink(needed);
             self.leadership.escrow.shrink(needed);
-            self.leadership.spare_transfers.shrink(needed);
         }
         // In a busy group the next entry is about to come anyway.
         let leadership = &mut self.leadership;
@@ -665,11 +510,11 @@ impl<B: Book> Leader<'_, B> {
         self.note_flips_in_escrow();
         self.send_batches();
         self.leadership.log(&Record::CutLease { end: self.leadership.floor });
-        let mut fronts: Vec<Endpoint> = self.leadership.reads.fronts().collect();
-        fronts.extend(self.leadership.unconfirmed.fronts());
-        fronts.extend(self.leadership.transfers.fronts());
-        fronts.extend(self.leadership.attempts.fronts());
-        fronts.extend(self.leadership.remote_attempts.coordinators());
+        let mut fronts: Vec<Endpoint> = self.leadership.reads.blocked.fronts().collect();
+        fronts.extend(self.leadership.reads.unconfirmed.fronts());
+        fronts.extend(self.leadership.coordinator.transfers.fronts());
+        fronts.extend(self.leadership.coordinator.attempts.fronts());
+        fronts.extend(self.leadership.participant.remote_attempts.coordinators());
         fronts.extend(self.leadership.then.iter().filter_map(|(_, then)| then.waiter()));
         fronts.sort_unstable();
         fronts.dedup();
@@ -678,32 +523,6 @@ impl<B: Book> Leader<'_, B> {
         }
         let last_records = std::mem::take(&mut self.leadership.batch);
         if self.ledger.flaw().is_some() { Draft::default() } else { last_records }
-    }
-
-    /// Acts on a commit at once. Its record goes ahead of whatever is claimed because of it.
-    fn post(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
-        self.ledger.post(prepare, timestamp);
-        self.log_posted(prepare, timestamp);
-    }
-
-    #[inline]
-    fn log_posted(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
-        if let Some(prepared) = self.ledger.state.prepared.get(prepare) {
-            self.leadership.overshoots.add(prepared.stamp, timestamp);
-        }
-        self.leadership.log_commit(prepare, timestamp);
-    }
-
-    /// Frees the claims of a Prepare that the ledger still has.
-    #[inline(always)]
-    fn release(&mut self, prepare: PrepareNumber, place: Place, committed: Option<Timestamp>) {
-        let prepared = self.ledger.prepared(prepare);
-        let Leadership { escrow, reads, reads_dirty, .. } = &mut *self.leadership;
-        prepared.body.for_each_posting(|posting| {
-            escrow.release(&[posting], prepared.stamp, place, committed);
-            reads.mark_wallet_dirty(posting.slot);
-        });
-        *reads_dirty = true;
     }
 
     fn tell_not_leading(&mut self, to: Endpoint, handover_target: Option<NodeId>) {
@@ -724,90 +543,5 @@ impl<B: Book> Leader<'_, B> {
             return self.tell_not_leading(caller.front, None);
         }
         self.lane.order.answer(self.lane.peers, caller, self.ledger.group, after, answer);
-    }
-
-    #[inline]
-    fn rule(&self, claim_request: ClaimRequest) -> EscrowVerdict {
-        let at = self.leadership.stamp_above_floor(claim_request.stamp);
-        self.leadership.escrow.rule(&self.ledger.book, claim_request, at, || self.horizon())
-    }
-
-    fn horizon(&self) -> Horizon {
-        let starving = self.lane.turn.profile.starving;
-        let round = Span::from_nanos(starving.as_nanos() / 3);
-        let overdue = self.lane.order.clock.map_or(Timestamp::MAX, |own| own.latest - round);
-        Horizon {
-            lately: self.leadership.floor - starving * 2,
-            overdue: overdue.max(self.leadership.escrow.rung),
-        }
-    }
-
-    /// For a Begin or a Prepare just put in the batch.
-    #[inline]
-    fn claim(&mut self, postings: &[Posting], by: &mut Claimant, ruling: EscrowVerdict) -> Place {
-        if ruling == EscrowVerdict::Ride {
-            self.lane.turn.counters.rides += 1;
-            let (credits, depth) =
-                self.leadership.escrow.draw(&self.ledger.book, postings, by.stamp);
-            by.depth = by.depth.max(depth);
-            self.leadership.attach(&Record::Ride { rider: by.prepare, credits });
-        }
-        self.leadership.escrow.claim(postings, *by)
-    }
-
-    fn inherited_age(&mut self, postings: &[Posting], since: Timestamp) -> Timestamp {
-        let inherited = self.leadership.escrow.inherited_age(postings, since);
-        self.lane.turn.counters.ages_inherited += u64::from(inherited < since);
-        inherited
-    }
-
-    fn ride_ended(&mut self, rider: PrepareNumber) {
-        match self.ledger.state.prepared.get(rider).map(|prepared| prepared.attempt) {
-            Some(attempt) if attempt.owner == self.group() => self.conclude(attempt.serial),
-            Some(_) => self.give_vote(rider),
-            None => {}
-        }
-    }
-
-    fn park(&mut self, claim_request: ClaimRequest, waiter: Waiter) {
-        self.leadership.escrow.park(
-            claim_request,
-            waiter,
-            self.lane.turn.now,
-            self.leadership.floor,
-        );
-    }
-
-    /// Whether new writes must wait. Those that finish old ones never do.
-    fn is_full(&mut self) -> bool {
-        self.is_beyond(1, self.lane.unsaved_bytes)
-    }
-
-    /// Remote attempts are let in for longer. Their owners have logged them already, so were they turned away
-    /// as soon as our own, busy groups would fill each other's logs with Aborts and commit nothing.
-    fn is_full_for_remote_attempts(&mut self) -> bool {
-        self.is_beyond(2, if self.leadership.is_saved_enough { 0 } else { self.lane.unsaved_bytes })
-    }
-
-    fn is_beyond(&mut self, times_the_limit: u64, unsaved_bytes: u64) -> bool {
-        let (leadership, limits) = (&self.leadership, self.lane.turn.config.limits);
-        // Nearly every Prepare that is not yet applied is among the open ones too.
-        let open = leadership.transfers.len() + leadership.remote_attempts.len();
-        let unapplied = (leadership.next_prepare - leadership.next_applied) as usize;
-        let underway = open.max(unapplied) + leadership.then.len();
-        let full = unsaved_bytes > times_the_limit * 3 * limits.unsaved_bytes
-            || underway as u64 >= (2 + times_the_limit) * limits.requests as u64;
-        self.lane.turn.counters.congested += u64::from(full);
-        full || self.ledger.state.breach.is_some()
-            || self.is_read_only()
-            || self.has_too_much_unfinished(times_the_limit as usize)
-    }
-
-    #[inline]
-    fn has_too_much_unfinished(&mut self, times_the_limit: usize) -> bool {
-        let unapplied = self.leadership.batch.len() + self.leadership.unapplied_bytes;
-        let full = unapplied + self.ledger.prepared_bytes >= times_the_limit * UNFINISHED_BYTES_MAX;
-        self.lane.turn.counters.congested += u64::from(full);
-        full
     }
 }

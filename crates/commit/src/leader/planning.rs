@@ -67,11 +67,15 @@ impl Leadership {
     }
 
     pub(super) fn is_under_way(&mut self, draw: Draw) -> bool {
-        let remote = &mut self.remote_attempts;
+        let remote = &mut self.participant.remote_attempts;
         match draw {
             Draw::Own(identity) => {
-                self.transfers.contains_key(&identity)
-                    && self.transfers.get(&identity).is_none_or(|it| it.unplanned.is_none())
+                self.coordinator.transfers.contains_key(&identity)
+                    && self
+                        .coordinator
+                        .transfers
+                        .get(&identity)
+                        .is_none_or(|it| it.unplanned.is_none())
             }
             Draw::Remote(it) => remote.find(it).is_some() || remote.unprepared.contains_key(&it),
         }

@@ -10,8 +10,8 @@ use meridian_protocol::ports::{Book, Slot};
 use meridian_protocol::wire::{Batch, Stamped};
 
 use super::Leadership;
+use super::coordinator::packed::Subject;
 use super::escrow::Place;
-use super::packed::Subject;
 use crate::ledger::{Ledger, PrepareNumber};
 
 impl Leadership {
@@ -19,8 +19,8 @@ impl Leadership {
     pub fn prefetch_votes(&self, ledger: &Ledger<impl Book>, votes: &Batch<Stamped>, step: u8) {
         for serial in votes.rows.iter().map(|row| votes.head.serial(row)) {
             if step == 0 {
-                self.attempts.prefetch(serial);
-            } else if let Some(attempt) = self.attempts.get(serial)
+                self.coordinator.attempts.prefetch(serial);
+            } else if let Some(attempt) = self.coordinator.attempts.get(serial)
                 && attempt.begun
                 && attempt.votes_missing == 1
             {
@@ -39,12 +39,12 @@ impl Leadership {
         let positions = commits.rows.iter().map(|row| row.position);
         if step == 0 {
             for prepare in positions {
-                self.remote_attempts.prefetch(prepare);
+                self.participant.remote_attempts.prefetch(prepare);
                 ledger.state.prepared.prefetch(prepare);
             }
         } else if step == 1 {
             for prepare in positions {
-                let place = self.remote_attempts.get(prepare).map(|it| it.place);
+                let place = self.participant.remote_attempts.get(prepare).map(|it| it.place);
                 self.prefetch_postings(ledger, prepare, place.unwrap_or_default());
             }
         }
@@ -59,13 +59,13 @@ impl Leadership {
         let open = numbers.filter_map(|it| Some((it, ledger.state.prepared.get(it)?.attempt)));
         for (prepare, attempt) in open.clone() {
             if attempt.owner == ledger.group {
-                self.attempts.prefetch(attempt.serial);
+                self.coordinator.attempts.prefetch(attempt.serial);
             } else {
-                self.remote_attempts.prefetch(prepare);
+                self.participant.remote_attempts.prefetch(prepare);
             }
         }
         let own = open.filter(|it| it.1.owner == ledger.group);
-        for attempt in own.filter_map(|it| self.attempts.get(it.1.serial)) {
+        for attempt in own.filter_map(|it| self.coordinator.attempts.get(it.1.serial)) {
             if attempt.votes_missing == 0 {
                 self.prefetch_subject(&attempt.subject);
                 self.prefetch_postings(ledger, attempt.prepare, attempt.place);
@@ -76,7 +76,7 @@ impl Leadership {
     #[inline(always)]
     fn prefetch_subject(&self, subject: &Subject) {
         if let Subject::Packed(packed) = subject {
-            self.transfers.prefetch_packed(packed.hash);
+            self.coordinator.transfers.prefetch_packed(packed.hash);
         }
     }
 

@@ -17,9 +17,9 @@ use meridian_protocol::timing;
 use meridian_protocol::wire::AgreementMessage;
 use meridian_time::{Monotonic, Timestamp};
 
-use super::agreement::AgreementStep;
 use super::hashing::{IdentityMap, identity_map};
 use super::planning::Draw;
+use super::repair::agreement::AgreementStep;
 use super::tables::shrink_after_burst;
 use super::{Leader, Leadership};
 

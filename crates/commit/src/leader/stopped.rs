@@ -13,7 +13,7 @@ use meridian_protocol::wire::{Batch, LedgerMessage, Stamped, StampedHead};
 use meridian_time::{Span, Timestamp};
 
 use super::Leader;
-use super::agreement::AgreementStep;
+use super::repair::agreement::AgreementStep;
 use crate::Context;
 use crate::ledger::Ledger;
 
@@ -54,10 +54,10 @@ impl<B: Book> Leader<'_, B> {
     /// Asks every replica of the owners that have no leader about their Prepares that no failover explains.
     pub(super) fn ask_stopped_owners(&mut self) {
         let Context { turn, peers, order, .. } = &mut self.lane;
-        if turn.now < self.leadership.ask_stopped_at {
+        if turn.now < self.leadership.participant.ask_stopped_at {
             return;
         }
-        self.leadership.ask_stopped_at = turn.now + timing::EXPIRY;
+        self.leadership.participant.ask_stopped_at = turn.now + timing::EXPIRY;
         let (participant, old) = (self.ledger.group, order.proved_past(turn) - timing::ATTEMPT);
         let open = self.ledger.state.prepared.iter().map(|it| it.1).take_while(|it| it.stamp < old);
         for prepared in open.filter(|it| it.committed.is_none()).take(INQUIRIES_MAX) {

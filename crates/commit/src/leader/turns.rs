@@ -5,7 +5,7 @@
 //!
 //! A draw on another group's original waits twice. Its own leader asks for the plan of the oldest alone. The
 //! original's leader keeps that question in its queue, answers it in turn, and then keeps the turn for its Prepare.
-//! None comes if the draw's own leader ends it. That shows in the [wallet check](super::wallet_check) before a
+//! None comes if the draw's own leader ends it. That shows in the wallet check before a
 //! decline or a rejection, or else in that leader's next question.
 
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use meridian_protocol::timing;
 use meridian_protocol::wire::PlanRequest;
 use meridian_time::{Monotonic, Timestamp};
 
-use super::pending::PendingTransfer;
+use super::coordinator::PendingTransfer;
 use super::{Leader, Leadership};
 
 /// A draw's age and identity.
@@ -149,7 +149,12 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             let ((_, identity), _) = first.remove_entry();
-            let waiting = self.leadership.transfers.remove(&identity).expect("it stays meanwhile");
+            let waiting = self
+                .leadership
+                .coordinator
+                .transfers
+                .remove(&identity)
+                .expect("it stays meanwhile");
             let PendingTransfer { caller, stamp, transfer, joiners, .. } = *waiting;
             let first = caller.map(|caller| (caller, stamp, transfer));
             self.take_afresh(first.into_iter().chain(joiners).collect(), false);
@@ -167,7 +172,12 @@ impl<B: Book> Leader<'_, B> {
         let originals = Vec::from_iter(queues.keys().copied());
         self.leadership.turns.served.retain(|_, until| now < *until);
         for identity in expired {
-            let waiting = self.leadership.transfers.remove(&identity).expect("it stays meanwhile");
+            let waiting = self
+                .leadership
+                .coordinator
+                .transfers
+                .remove(&identity)
+                .expect("it stays meanwhile");
             self.send_back(waiting);
         }
         originals.into_iter().for_each(|original| self.serve_turns(original));

@@ -84,8 +84,8 @@ impl<B: Book> Group<B> {
     #[inline]
     fn leader<'a>(&'a mut self, lane: &'a mut Lane) -> Option<Leader<'a, B>> {
         let leadership = self.leadership.as_mut().filter(|_| self.ledger.flaw().is_none())?;
-        leadership.announced_ahead = self.replica.announced_ahead();
-        leadership.unconfirmed.note_rounds(self.replica.read_rounds());
+        leadership.reads.announced_ahead = self.replica.announced_ahead();
+        leadership.reads.unconfirmed.note_rounds(self.replica.read_rounds());
         Some(Leader { leadership, ledger: &mut self.ledger, lane: lane.for_leader() })
     }
 
@@ -476,9 +476,9 @@ impl<B: Book> Group<B> {
             return self.dissolve(lane);
         }
         if let Some(leadership) = &mut self.leadership
-            && leadership.unconfirmed.needs_round
+            && leadership.reads.unconfirmed.needs_round
         {
-            leadership.unconfirmed.needs_round =
+            leadership.reads.unconfirmed.needs_round =
                 !self.replica.begin_read_round(&mut lane.for_replica());
         }
         while let Some(entry) = self.leadership.as_mut().and_then(|it| it.take_batch(lane.turn.now))

@@ -155,7 +155,7 @@ impl<D: Disk> Groups<D> {
                 let has_proposal = group
                     .leadership
                     .as_ref()
-                    .is_some_and(|it| it.has_proposal() || it.unconfirmed.needs_round);
+                    .is_some_and(|it| it.has_proposal() || it.reads.unconfirmed.needs_round);
                 if has_proposal && !std::mem::replace(&mut group.lingering, true) {
                     self.lingering.push(id);
                 }

@@ -5,7 +5,7 @@
 //! may *ride*: it draws what it lacks from particular ones, and commits only if they do, and later.
 //! **No unit of money is given to two debits**, so none overdraws at its timestamp.
 //!
-//! A credit that may overflow tries again later, or [waits](super::full_wallets) if it is the oldest.
+//! A credit that may overflow tries again later, or waits if it is the oldest.
 //! So that an empty wallet cannot bring that about, a
 //! large credit is claimed only once it is *backed*: its payers have been seen to hold the money.
 //!

@@ -29,7 +29,7 @@ type Pages = BTreeMap<GroupId, (Endpoint, Listing, Vec<Position>)>;
 impl<B: Book> Leader<'_, B> {
     /// A leader that has been deposed may lack postings, so it first commits an entry.
     pub(super) fn list_once_confirmed(&mut self, to: Endpoint, peer: GroupId, listing: Listing) {
-        if self.leadership.listings.get(&peer) != Some(&(to, listing)) {
+        if self.leadership.repair.listings.get(&peer) != Some(&(to, listing)) {
             self.close_then(Timestamp::ZERO, AgreementStep::List(to, peer, listing));
         }
     }
@@ -40,7 +40,7 @@ impl<B: Book> Leader<'_, B> {
             return;
         }
         if self.ledger.state.agreement.may_have_posted(peer, asked.after) {
-            self.leadership.listings.insert(peer, (to, asked));
+            self.leadership.repair.listings.insert(peer, (to, asked));
         } else {
             self.send_page(peer, (to, asked, vec![]), None);
         }
@@ -54,15 +54,18 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn send_posted_lists(&mut self, budget: &mut usize) {
-        let cursors = self.leadership.listings.values().map(|it| it.1.cursor);
+        let cursors = self.leadership.repair.listings.values().map(|it| it.1.cursor);
         let Some(cursor) = cursors.min().filter(|_| *budget > 0) else { return };
-        let due = self.leadership.listings.extract_if(.., |_, it| it.1.cursor == cursor);
+        let due = self.leadership.repair.listings.extract_if(.., |_, it| it.1.cursor == cursor);
         let mut pages: Pages = due.map(|(peer, (to, asked))| (peer, (to, asked, vec![]))).collect();
         if let Ok(next) = self.fill_pages(&mut pages, cursor, budget) {
             pages.into_iter().for_each(|(peer, page)| self.send_page(peer, page, next));
         } else if self.ledger.book.damage().is_none() {
             // The book is fetching from the archive.
-            self.leadership.listings.extend(pages.into_iter().map(|it| (it.0, (it.1.0, it.1.1))));
+            self.leadership
+                .repair
+                .listings
+                .extend(pages.into_iter().map(|it| (it.0, (it.1.0, it.1.1))));
         }
     }
 

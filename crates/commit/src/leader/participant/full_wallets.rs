@@ -7,7 +7,7 @@ use meridian_protocol::ports::Book;
 use meridian_protocol::wire::AttemptId;
 
 use super::Leader;
-use super::escrow::{ClaimRequest, EscrowVerdict};
+use crate::leader::escrow::{ClaimRequest, EscrowVerdict};
 
 /// They are all ruled on again whenever a claim may have ended. Further ones give way.
 const WAITING_MAX: usize = 64;
@@ -21,7 +21,7 @@ impl<B: Book> Leader<'_, B> {
     ) -> EscrowVerdict {
         match self.rule(request) {
             EscrowVerdict::MayOverflow(_) if self.may_await_room(request) => {
-                self.leadership.awaiting_room.insert(attempt);
+                self.leadership.participant.awaiting_room.insert(attempt);
                 EscrowVerdict::Wait
             }
             ruling => ruling,
@@ -30,7 +30,7 @@ impl<B: Book> Leader<'_, B> {
 
     #[cold]
     fn may_await_room(&self, request: ClaimRequest) -> bool {
-        self.leadership.awaiting_room.len() < WAITING_MAX
+        self.leadership.participant.awaiting_room.len() < WAITING_MAX
             && request
                 .postings
                 .iter()
@@ -38,8 +38,8 @@ impl<B: Book> Leader<'_, B> {
     }
 
     #[cold]
-    pub(super) fn retry_awaiting_room(&mut self) {
-        for attempt in std::mem::take(&mut self.leadership.awaiting_room) {
+    pub(crate) fn retry_awaiting_room(&mut self) {
+        for attempt in std::mem::take(&mut self.leadership.participant.awaiting_room) {
             self.retry_remote(attempt);
         }
     }

@@ -43,13 +43,13 @@ impl Leadership {
     pub fn has_unlogged_loss<B>(&self, ledger: &Ledger<B>) -> bool {
         // A tenure logs its loss before any attempt. Without this, ordinary elections would add up to a skip.
         let logged = ledger.state.agreement.term.max(ledger.state.next_serial.term);
-        may_have_lost_entries(logged, self.unskipped_term) && ledger.sharding.groups > 1
+        may_have_lost_entries(logged, self.repair.unskipped_term) && ledger.sharding.groups > 1
     }
 }
 
 impl<B: Book> Leader<'_, B> {
     /// Before any other record of the tenure, since those would move the safe time.
-    pub(super) fn log_any_loss(&mut self) {
+    pub(crate) fn log_any_loss(&mut self) {
         if self.leadership.has_unlogged_loss(self.ledger) {
             self.leadership.compare_urgently();
             self.leadership
@@ -58,13 +58,13 @@ impl<B: Book> Leader<'_, B> {
     }
 
     #[inline]
-    pub(super) fn is_read_only(&self) -> bool {
+    pub(crate) fn is_read_only(&self) -> bool {
         self.ledger.state.agreement.is_read_only() || self.leadership.has_unlogged_loss(self.ledger)
     }
 
     /// For a transfer with no outcome: the answer, if it must not be attempted.
     #[inline]
-    pub(super) fn refusal_for(&self, transfer: &Transfer) -> Option<Answer> {
+    pub(crate) fn refusal_for(&self, transfer: &Transfer) -> Option<Answer> {
         if let Some(&at) = self.ledger.state.agreement.half_applied.get(&transfer.identity) {
             return Some(Answer::HalfApplied(at));
         }
@@ -76,14 +76,14 @@ impl<B: Book> Leader<'_, B> {
 
     /// Planning asks again, since the request of a capture or void need not name all its wallets.
     #[inline]
-    pub(super) fn awaits_a_group_of(&self, transfer: &Transfer) -> bool {
+    pub(crate) fn awaits_a_group_of(&self, transfer: &Transfer) -> bool {
         let (awaited, sharding) = (&self.ledger.state.agreement.awaited, self.ledger.sharding);
         let mut groups = transfer.legs.iter().map(|leg| sharding.group_of(leg.wallet));
         !awaited.is_empty() && groups.any(|it| awaited.contains_key(&it))
     }
 
     /// For a lookup that has found no outcome: the answer, unless "nothing" is sure to be true.
-    pub(super) fn uncertain_lookup_answer(&self, identity: Identity) -> Option<Answer> {
+    pub(crate) fn uncertain_lookup_answer(&self, identity: Identity) -> Option<Answer> {
         let agreement = &self.ledger.state.agreement;
         let may_be_lost = self.is_read_only() || !agreement.awaited.is_empty();
         let known = agreement.half_applied.get(&identity).map(|&at| Answer::HalfApplied(at));
@@ -93,10 +93,10 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn ask_for_lists(&mut self) {
         let (agreement, term) = (&self.ledger.state.agreement, self.leadership.term);
         let round = agreement.round;
-        if self.leadership.lists.round != round {
-            self.leadership.lists = Lists { round, ..Lists::default() };
+        if self.leadership.repair.lists.round != round {
+            self.leadership.repair.lists = Lists { round, ..Lists::default() };
         }
-        let mut pages = std::mem::take(&mut self.leadership.lists.pages);
+        let mut pages = std::mem::take(&mut self.leadership.repair.lists.pages);
         pages.retain(|peer, _| agreement.awaited.contains_key(peer));
         // A group with no leader takes up no place.
         let asking =
@@ -115,12 +115,12 @@ impl<B: Book> Leader<'_, B> {
                 *sent = self.ask_for_page(peer, *listing);
             }
         }
-        self.leadership.lists.pages = pages;
+        self.leadership.repair.lists.pages = pages;
         self.repeat_shared_questions();
     }
 
     /// For a request that differs from its id's outcome. It may be the lost one, whose id was used again meanwhile.
-    pub(super) fn conflict_answer(&self, identity: Identity) -> Answer {
+    pub(crate) fn conflict_answer(&self, identity: Identity) -> Answer {
         let lost = self.ledger.state.agreement.half_applied.get(&identity);
         lost.map_or(Answer::Conflict, |&at| Answer::HalfApplied(at))
     }
@@ -137,11 +137,12 @@ impl<B: Book> Leader<'_, B> {
         found: &[Position],
         next: Option<Cursor>,
     ) {
-        let is_awaited =
-            matches!(self.leadership.lists.pages.get(&peer), Some(Some(it)) if it.0 == asked);
+        let is_awaited = matches!(self.leadership.repair.lists.pages.get(&peer), Some(Some(it)) if it.0 == asked);
         // An attempt that we have inherited may yet give it an outcome. We ask again.
         if !is_awaited
-            || found.iter().any(|it| self.leadership.transfers.contains_key(&it.identity))
+            || found
+                .iter()
+                .any(|it| self.leadership.coordinator.transfers.contains_key(&it.identity))
         {
             return;
         }
@@ -156,7 +157,7 @@ impl<B: Book> Leader<'_, B> {
         }
         if !lost.is_empty() {
             self.lane.turn.counters.half_applied_legs += lost.len() as u64;
-            if !std::mem::replace(&mut self.leadership.lists.has_noted, true) {
+            if !std::mem::replace(&mut self.leadership.repair.lists.has_noted, true) {
                 self.lane.turn.note(self.ledger.group, self.leadership.term, FOUND);
             }
             self.leadership.log_agreement(AgreementRecord::HalfApplied(lost));
@@ -168,6 +169,6 @@ impl<B: Book> Leader<'_, B> {
         } else if page.is_none() {
             self.leadership.log_agreement(AgreementRecord::Reconciled { peer, round: asked.round });
         }
-        self.leadership.lists.pages.insert(peer, page);
+        self.leadership.repair.lists.pages.insert(peer, page);
     }
 }

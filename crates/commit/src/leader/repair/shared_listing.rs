@@ -21,7 +21,7 @@ use super::Leader;
 use super::agreement::AgreementStep;
 use crate::ledger::AgreementRecord;
 
-/// What a row takes of [`LISTING_PER_TICK`](super::LISTING_PER_TICK).
+/// What a row takes of [`LISTING_PER_TICK`](crate::leader::LISTING_PER_TICK).
 const ROW: usize = 16;
 
 /// The questions that may be answered, by the group that has asked.
@@ -41,7 +41,7 @@ fn first_draws(after: Timestamp) -> SharedCursor {
 
 impl<B: Book> Leader<'_, B> {
     /// For another group's Prepare.
-    pub(super) fn note_for(&self, plan: &GroupPlan) -> Option<DrawNote> {
+    pub(crate) fn note_for(&self, plan: &GroupPlan) -> Option<DrawNote> {
         let draw =
             plan.draw.as_ref().filter(|it| it.needs_note(self.group(), self.ledger.sharding))?;
         let amounts = meridian_money::draws(draw).map(|it| (it.wallet, it.amount)).collect();
@@ -49,7 +49,7 @@ impl<B: Book> Leader<'_, B> {
         Some(DrawNote { original, amounts })
     }
 
-    pub(super) fn groups_that_note(&self, draw: &Transfer) -> usize {
+    pub(crate) fn groups_that_note(&self, draw: &Transfer) -> usize {
         let sharding = self.ledger.sharding;
         let groups = BTreeSet::from_iter(draw.legs.iter().map(|it| sharding.group_of(it.wallet)));
         groups.iter().filter(|&&it| draw.needs_note(it, sharding)).count()
@@ -64,6 +64,7 @@ impl<B: Book> Leader<'_, B> {
     ) {
         if self
             .leadership
+            .repair
             .shared_listings
             .get(&peer)
             .is_some_and(|it| (it.to, it.asked) == (to, asked))
@@ -79,10 +80,10 @@ impl<B: Book> Leader<'_, B> {
 
     /// At every tick. It takes what it reads from the lane's `budget`.
     pub(super) fn send_shared_lists(&mut self, budget: &mut usize) {
-        if self.leadership.shared_listings.is_empty() || *budget == 0 {
+        if self.leadership.repair.shared_listings.is_empty() || *budget == 0 {
             return;
         }
-        let mut askers = std::mem::take(&mut self.leadership.shared_listings);
+        let mut askers = std::mem::take(&mut self.leadership.repair.shared_listings);
         let starts = askers.values().filter_map(|it| match it.asked.cursor {
             SharedCursor::Transfers { after, until } => Some((after, until)),
             _ => None,
@@ -122,7 +123,7 @@ impl<B: Book> Leader<'_, B> {
             self.lane.peers.tell(to, peer, message);
             false
         });
-        self.leadership.shared_listings = askers;
+        self.leadership.repair.shared_listings = askers;
     }
 
     /// None while an attempt of ours, or a draw that we note, may yet commit on a vote that the peer has lost.

@@ -10,8 +10,8 @@ use meridian_protocol::wire::{AttemptId, Prepare, PrepareHead};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::escrow::Place;
-use super::tables::shrink_after_burst;
+use crate::leader::escrow::Place;
+use crate::leader::tables::shrink_after_burst;
 use crate::ledger::{Posting, PrepareNumber, Ring};
 use crate::parity;
 

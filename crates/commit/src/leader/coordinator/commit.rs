@@ -23,18 +23,21 @@ use meridian_protocol::wire::{
 use meridian_time::Timestamp;
 
 use super::attempt::{Attempt, Ending, Participant, Participants, participants};
-use super::escrow::{Claimant, EscrowVerdict};
-use super::outbox::Outbox;
 use super::packed::Subject;
 use super::pending::{FundsCheck, PendingTransfer, ToKey, TransferView};
-use super::{Leader, Leadership, RareAfterCommit};
+use super::{Coordinator, Leader, Leadership, RareAfterCommit};
 use crate::Context;
+use crate::leader::escrow::{Claimant, EscrowVerdict};
+use crate::leader::outbox::Outbox;
 use crate::ledger::{BodyPosition, DependencyState, PrepareNumber, Prepared, Record};
 
 impl<B: Book> Leader<'_, B> {
-    pub(super) fn next_serial(&mut self) -> Serial {
-        self.leadership.next_sequence += 1;
-        Serial { term: self.leadership.term, sequence: self.leadership.next_sequence - 1 }
+    pub(crate) fn next_serial(&mut self) -> Serial {
+        self.leadership.coordinator.next_sequence += 1;
+        Serial {
+            term: self.leadership.term,
+            sequence: self.leadership.coordinator.next_sequence - 1,
+        }
     }
 
     /// Returns false if a participant has no known leader: an attempt that cannot finish would only
@@ -64,19 +67,24 @@ impl<B: Book> Leader<'_, B> {
             Claimant { prepare, stamp, age: underway.claim_request().age, is_funded, depth: 0 };
         let place = self.claim(underway.postings, &mut claimant, ruling);
         let attempt = Attempt::new(prepare, subject(body), stamp, participants, now);
-        let attempt = self.leadership.attempts.insert(serial, attempt);
+        let attempt = self.leadership.coordinator.attempts.insert(serial, attempt);
         (attempt.depth, attempt.place) = (claimant.depth, place);
         // A credit whose debit then has to wait can be neither spent nor ruled out, and holds up
         // its wallet's own debits. But care costs two hops, so it is taken only after a loss.
         attempt.is_careful =
-            !is_funded && (underway.losses > 0 || now < self.leadership.careful_until);
+            !is_funded && (underway.losses > 0 || now < self.leadership.coordinator.careful_until);
         attempt.is_harmless = attempt.is_careful
             && attempt.payers_missing == 1
             && !self.leadership.escrow.has_recent_waiters(underway.postings);
         self.lane.turn.counters.careful_attempts += u64::from(attempt.is_careful);
         self.lane.turn.counters.harmless_attempts += u64::from(attempt.is_harmless);
         let id = self.ledger.own(serial);
-        attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, underway, id);
+        attempt.send_prepares(
+            &mut self.lane,
+            &mut self.leadership.coordinator.prepares,
+            underway,
+            id,
+        );
         true
     }
 
@@ -96,12 +104,17 @@ impl<B: Book> Leader<'_, B> {
         let body = self.leadership.batch.begin(serial, stamp, &[], underway.transfer);
         let (id, prepare) = (self.ledger.own(serial), self.leadership.await_prepare(stamp));
         let attempt = Attempt::new(prepare, subject(body), stamp, asked, self.lane.turn.now);
-        let attempt = self.leadership.attempts.insert(serial, attempt);
+        let attempt = self.leadership.coordinator.attempts.insert(serial, attempt);
         (attempt.is_trial, attempt.is_careful, attempt.is_harmless) = (true, true, true);
-        attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, underway, id);
+        attempt.send_prepares(
+            &mut self.lane,
+            &mut self.leadership.coordinator.prepares,
+            underway,
+            id,
+        );
     }
 
-    pub(super) fn inherit_attempt(&mut self, prepare: PrepareNumber) {
+    pub(crate) fn inherit_attempt(&mut self, prepare: PrepareNumber) {
         self.lane.turn.counters.attempts_inherited += 1;
         let prepared = self.ledger.prepared(prepare);
         let serial = prepared.attempt.serial;
@@ -109,9 +122,9 @@ impl<B: Book> Leader<'_, B> {
         let (identity, stamp, postings) =
             (transfer.identity, prepared.stamp, prepared.body.claims(&self.ledger.book));
         self.leadership.note_draw(&transfer);
-        let key = identity.to_key(&self.leadership.transfers);
+        let key = identity.to_key(&self.leadership.coordinator.transfers);
         assert!(
-            self.leadership.transfers.get(key).is_none(),
+            self.leadership.coordinator.transfers.get(key).is_none(),
             "P5: two attempts are open for {identity:?}"
         );
         let participants = participants(&transfer, self.group(), self.ledger.sharding);
@@ -119,17 +132,22 @@ impl<B: Book> Leader<'_, B> {
             Attempt::new(prepare, Subject::Unpacked(key), stamp, participants, self.lane.turn.now);
         // Any other attempt has the owner's own leg.
         (attempt.inherited, attempt.is_trial) = (true, postings.is_empty());
-        self.leadership.attempts.insert(serial, attempt);
+        self.leadership.coordinator.attempts.insert(serial, attempt);
         self.leadership
+            .coordinator
             .transfers
             .insert(Box::new(PendingTransfer::new(key, None, stamp, transfer, postings)));
         self.begun(serial);
     }
 
     #[inline]
-    pub(super) fn begun(&mut self, serial: Serial) {
-        let attempt =
-            self.leadership.attempts.get_mut(serial).expect("nothing ends before its Begin");
+    pub(crate) fn begun(&mut self, serial: Serial) {
+        let attempt = self
+            .leadership
+            .coordinator
+            .attempts
+            .get_mut(serial)
+            .expect("nothing ends before its Begin");
         attempt.begun = true;
         if attempt.has_all_votes()
             || self.ledger.state.rides.dependency_state(attempt.prepare) == DependencyState::Void
@@ -140,8 +158,8 @@ impl<B: Book> Leader<'_, B> {
 
     /// Ends the attempt if its result is known.
     #[inline]
-    pub(super) fn conclude(&mut self, serial: Serial) {
-        let Some(attempt) = self.leadership.attempts.get_mut(serial) else { return };
+    pub(crate) fn conclude(&mut self, serial: Serial) {
+        let Some(attempt) = self.leadership.coordinator.attempts.get_mut(serial) else { return };
         match self.ledger.state.rides.dependency_state(attempt.prepare) {
             DependencyState::Covered(earliest) if attempt.has_all_votes() => {
                 attempt.raise_timestamp(earliest);
@@ -154,7 +172,7 @@ impl<B: Book> Leader<'_, B> {
                 }
                 // Only an operation can be too late.
                 let Subject::Unpacked(key) = attempt.subject else { return self.commit(serial) };
-                let underway = &self.leadership.transfers[key];
+                let underway = &self.leadership.coordinator.transfers[key];
                 match underway.transfer.outcome_at(attempt.timestamp()) {
                     _ if !self.ledger.passes_parity(underway.is_intact()) => {}
                     Outcome { verdict: Verdict::Confirmed, .. } => self.commit(serial),
@@ -171,20 +189,20 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn count_all(&mut self, Batch { head, rows }: &Batch<Stamped>) {
+    pub(crate) fn count_all(&mut self, Batch { head, rows }: &Batch<Stamped>) {
         for row in rows {
             self.count_at(head.serial(row), head.from, Vote::Prepared(row.at), row.position);
         }
     }
 
-    pub(super) fn count(&mut self, serial: Serial, participant: GroupId, vote: Vote) {
+    pub(crate) fn count(&mut self, serial: Serial, participant: GroupId, vote: Vote) {
         self.count_at(serial, participant, vote, 0);
     }
 
     /// Always inlined, so that a batch of votes pays nothing for the other kinds.
     #[inline(always)]
     fn count_at(&mut self, serial: Serial, participant: GroupId, vote: Vote, position: u64) {
-        let Some(attempt) = self.leadership.attempts.get_mut(serial) else { return };
+        let Some(attempt) = self.leadership.coordinator.attempts.get_mut(serial) else { return };
         let Ok(at) = attempt.participants.binary_search_by_key(&participant, |p| p.group) else {
             return;
         };
@@ -198,7 +216,7 @@ impl<B: Book> Leader<'_, B> {
             let Subject::Unpacked(key) = attempt.subject else {
                 unreachable!("a packed transfer has no payer elsewhere")
             };
-            let underway = self.leadership.transfers.get_mut(key).expect("it is open");
+            let underway = self.leadership.coordinator.transfers.get_mut(key).expect("it is open");
             if let Vote::Claimed { since, depth, term } = vote {
                 self.lane.peers.routes.hear_term(participant, term);
                 attempt.depth = attempt.depth.max(depth);
@@ -209,7 +227,12 @@ impl<B: Book> Leader<'_, B> {
                 && self.ledger.passes_parity(underway.is_intact())
             {
                 let (id, view) = (self.ledger.own(serial), underway.view());
-                attempt.send_prepares(&mut self.lane, &mut self.leadership.prepares, &view, id);
+                attempt.send_prepares(
+                    &mut self.lane,
+                    &mut self.leadership.coordinator.prepares,
+                    &view,
+                    id,
+                );
             }
         }
         match vote {
@@ -254,12 +277,12 @@ impl<B: Book> Leader<'_, B> {
             }
             Vote::Contended => {
                 self.lane.turn.counters.contended_votes += 1;
-                self.leadership.careful_until = self.lane.turn.now + timing::CAREFUL;
+                self.leadership.coordinator.careful_until = self.lane.turn.now + timing::CAREFUL;
                 self.abort(serial, Ending::Lost);
             }
             Vote::Unbacked => {
                 let key = self.unpack(serial);
-                let underway = self.leadership.transfers.get_mut(key);
+                let underway = self.leadership.coordinator.transfers.get_mut(key);
                 underway.expect("it is open").backing = FundsCheck::Wanted;
                 self.abort(serial, Ending::Lost);
             }
@@ -273,26 +296,28 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn commit(&mut self, serial: Serial) {
-        let attempt = self.leadership.attempts.get(serial).expect("it has just committed");
+        let attempt =
+            self.leadership.coordinator.attempts.get(serial).expect("it has just committed");
         let (&Attempt { prepare, subject, place, .. }, timestamp) = (attempt, attempt.timestamp());
         self.lane.turn.counters.inherited_commits += u64::from(attempt.inherited);
         for &Participant { group, position, .. } in &attempt.participants {
             if let Some(leader) = self.lane.route_for_result(group) {
                 let (id, to) = (self.ledger.own(serial), (leader, group, position));
-                self.lane.tell_commit(&mut self.leadership.commits, to, id, timestamp);
+                self.lane.tell_commit(&mut self.leadership.coordinator.commits, to, id, timestamp);
             }
         }
-        self.leadership.attempts.remove(serial);
+        self.leadership.coordinator.attempts.remove(serial);
         self.post(prepare, timestamp);
         self.release(prepare, place, Some(timestamp));
         let answer = Answer::Outcome(Outcome::confirmed(timestamp));
         match subject {
             Subject::Packed(packed) => {
-                self.leadership.transfers.remove_packed(packed.hash, serial.sequence);
+                self.leadership.coordinator.transfers.remove_packed(packed.hash, serial.sequence);
                 self.answer_inline(packed.caller, timestamp, answer);
             }
             Subject::Unpacked(key) => {
-                let underway = self.leadership.transfers.remove(key).expect("it has an attempt");
+                let underway =
+                    self.leadership.coordinator.transfers.remove(key).expect("it has an attempt");
                 self.reply(underway, timestamp, answer);
             }
         }
@@ -300,8 +325,8 @@ impl<B: Book> Leader<'_, B> {
 
     fn abort(&mut self, serial: Serial, ending: Ending) {
         let key = self.unpack(serial);
-        let attempt = self.leadership.attempts.get_mut(serial).expect("it is open");
-        let underway = &self.leadership.transfers[key];
+        let attempt = self.leadership.coordinator.attempts.get_mut(serial).expect("it is open");
+        let underway = &self.leadership.coordinator.transfers[key];
         if !self.ledger.passes_parity(underway.is_intact()) {
             return;
         }
@@ -341,15 +366,19 @@ impl<B: Book> Leader<'_, B> {
         verdict.iter().for_each(|record| self.leadership.attach(record));
     }
 
-    pub(super) fn aborted(&mut self, serial: Serial) {
+    pub(crate) fn aborted(&mut self, serial: Serial) {
         let key = self.unpack(serial);
-        let attempt =
-            self.leadership.attempts.take(serial).expect("it stays until its Abort commits");
+        let attempt = self
+            .leadership
+            .coordinator
+            .attempts
+            .take(serial)
+            .expect("it stays until its Abort commits");
         self.lane.turn.counters.inherited_aborts += u64::from(attempt.inherited);
-        let Leadership { transfers, escrow, reads, .. } = &mut *self.leadership;
-        let mut underway = transfers.remove(key).expect("it has an attempt");
+        let Leadership { coordinator, escrow, reads, .. } = &mut *self.leadership;
+        let mut underway = coordinator.transfers.remove(key).expect("it has an attempt");
         escrow.release(attempt.claims(&underway), attempt.stamp, attempt.place, None);
-        underway.postings.iter().for_each(|posting| reads.mark_wallet_dirty(posting.slot));
+        underway.postings.iter().for_each(|posting| reads.blocked.mark_wallet_dirty(posting.slot));
         for &Participant { group, .. } in &attempt.participants {
             if let Some(leader) = self.lane.route_for_result(group) {
                 self.tell_abort(leader, group, serial);
@@ -374,7 +403,7 @@ impl<B: Book> Leader<'_, B> {
         self.lane.peers.tell(to, participant, LedgerMessage::Abort { attempt, lost_until });
     }
 
-    pub(super) fn inquired(
+    pub(crate) fn inquired(
         &mut self,
         from: Endpoint,
         serial: Serial,
@@ -387,7 +416,7 @@ impl<B: Book> Leader<'_, B> {
             return self.tell_not_leading(from, None);
         }
         self.lane.peers.take_for_leader(self.lane.turn, participant, from);
-        if self.leadership.attempts.get(serial).is_some() {
+        if self.leadership.coordinator.attempts.get(serial).is_some() {
             return;
         }
         let Ok(committed) = self.ledger.commit_of(serial, identity) else {
@@ -401,13 +430,22 @@ impl<B: Book> Leader<'_, B> {
         self.lane.turn.counters.inquiry_aborts += u64::from(committed.is_none());
         let Some(at) = committed else { return self.tell_abort(from, participant, serial) };
         let id = self.ledger.own(serial);
-        self.lane.tell_commit(&mut self.leadership.commits, (from, participant, 0), id, at);
+        self.lane.tell_commit(
+            &mut self.leadership.coordinator.commits,
+            (from, participant, 0),
+            id,
+            at,
+        );
     }
 
-    pub(super) fn sweep_attempts(&mut self) {
+    pub(crate) fn sweep_attempts(&mut self) {
         let (mut unanswered, mut timed_out) = (vec![], vec![]);
-        let open =
-            self.leadership.attempts.iter_mut().filter(|(_, attempt)| attempt.ending.is_none());
+        let open = self
+            .leadership
+            .coordinator
+            .attempts
+            .iter_mut()
+            .filter(|(_, attempt)| attempt.ending.is_none());
         for (serial, attempt) in open {
             let mut stranded = self.ledger.state.rides.dependency_state(attempt.prepare)
                 == DependencyState::Waiting;
@@ -445,7 +483,8 @@ impl<B: Book> Leader<'_, B> {
 
     fn ask_again(&mut self, serial: Serial, participant: usize) {
         let (key, id) = (self.unpack(serial), self.ledger.own(serial));
-        let Leadership { attempts, transfers, prepares, term, .. } = &mut *self.leadership;
+        let Leadership { coordinator, term, .. } = &mut *self.leadership;
+        let Coordinator { attempts, transfers, prepares, .. } = coordinator;
         let (attempt, underway) = (attempts.get_mut(serial).expect("it is open"), &transfers[key]);
         if !self.ledger.passes_parity(underway.is_intact()) || self.ledger.flaw().is_some() {
             return;

@@ -18,20 +18,20 @@ use crate::ledger::{AgreementRecord, PrepareNumber, Second, timestamp_of};
 
 impl<B: Book> Leader<'_, B> {
     /// Above all that the group may have lost, since that is where its sums are compared from.
-    pub(super) fn lost_until(&self) -> Option<Timestamp> {
+    pub(crate) fn lost_until(&self) -> Option<Timestamp> {
         let agreement = &self.ledger.state.agreement;
         let until = if self.has_usable_sums() { agreement.valid_from } else { Second::MAX };
         (agreement.round > 0 || self.leadership.has_unlogged_loss(self.ledger))
             .then(|| timestamp_of(until))
     }
 
-    pub(super) fn fenced_vote(&self) -> Vote {
+    pub(crate) fn fenced_vote(&self) -> Vote {
         self.lost_until().map_or(Vote::Fenced, Vote::FencedAfterLoss)
     }
 
     /// Before the Prepare's Abort, while it still holds the safe time below all that depends on it.
     #[cold]
-    pub(super) fn reconcile_if_in_doubt(
+    pub(crate) fn reconcile_if_in_doubt(
         &mut self,
         prepare: PrepareNumber,
         lost_until: Timestamp,

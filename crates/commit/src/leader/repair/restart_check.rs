@@ -37,15 +37,15 @@ pub struct RestartChecks {
 
 impl<B: Book> Leader<'_, B> {
     /// Before any other record of the tenure. A group that reconciles asks for more than this would.
-    pub(super) fn log_restart(&mut self, Restart { unskipped_term }: Restart) {
+    pub(crate) fn log_restart(&mut self, Restart { unskipped_term }: Restart) {
         self.leadership.compare_urgently();
-        self.leadership.unskipped_term = unskipped_term;
+        self.leadership.repair.unskipped_term = unskipped_term;
         let term = self.leadership.term;
         // So that a new cluster's first transfers need not ask.
         let is_new = self.ledger.book.wallets() == 0 && !may_have_lost_entries(0, term);
         let has_peers = self.ledger.sharding.groups > 1;
         if has_peers && !is_new && !self.leadership.has_unlogged_loss(self.ledger) {
-            self.leadership.restart_checks.is_unlogged = true;
+            self.leadership.repair.restart_checks.is_unlogged = true;
             let record = AgreementRecord::Restarted { term };
             self.leadership.log_agreement_then(record, AgreementStep::BeginChecks);
         }
@@ -53,8 +53,8 @@ impl<B: Book> Leader<'_, B> {
 
     /// Whether the transfer may be decided. If not, this asks the groups that it waits for.
     #[inline]
-    pub(super) fn check_groups_of(&mut self, transfer: &Transfer) -> bool {
-        let is_unlogged = self.leadership.restart_checks.is_unlogged;
+    pub(crate) fn check_groups_of(&mut self, transfer: &Transfer) -> bool {
+        let is_unlogged = self.leadership.repair.restart_checks.is_unlogged;
         if !is_unlogged && !self.ledger.state.agreement.unchecked.may_have_any() {
             return true;
         }
@@ -73,12 +73,12 @@ impl<B: Book> Leader<'_, B> {
 
     #[cold]
     fn ask_for_check(&mut self, peer: GroupId, since: Serial) {
-        let sent = self.leadership.restart_checks.asked.get(&peer).copied();
+        let sent = self.leadership.repair.restart_checks.asked.get(&peer).copied();
         if self.lane.peers.should_resend(self.lane.turn, peer, sent, timing::RESEND) {
             let check = RestartCheck { term: self.leadership.term, since };
             let message = self.agreement_message(AgreementMessage::Check(check));
             let sent = self.lane.peers.ask_leader(self.lane.turn, peer, message);
-            self.leadership.restart_checks.asked.extend(sent.map(|it| (peer, it)));
+            self.leadership.repair.restart_checks.asked.extend(sent.map(|it| (peer, it)));
         }
     }
 

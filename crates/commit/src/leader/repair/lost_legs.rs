@@ -51,11 +51,11 @@ impl<B: Book> Leader<'_, B> {
         let (asked, lost) = (question.asked, question.lost.clone());
         let message = self.agreement_message(AgreementMessage::ListShared { asked, lost });
         let sent = self.lane.peers.ask_leader(self.lane.turn, peer, message);
-        self.leadership.lists.shared.insert(peer, SharedQuestion { sent, ..question });
+        self.leadership.repair.lists.shared.insert(peer, SharedQuestion { sent, ..question });
     }
 
     pub(super) fn repeat_shared_questions(&mut self) {
-        let (lane, questions) = (&mut self.lane, &mut self.leadership.lists.shared);
+        let (lane, questions) = (&mut self.lane, &mut self.leadership.repair.lists.shared);
         let overdue = questions.extract_if(.., |&peer, it| {
             lane.peers.should_resend(lane.turn, peer, it.sent, PATIENCE)
         });
@@ -65,7 +65,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn awaits(&self, peer: GroupId, page: &SharedPage) -> bool {
-        self.leadership.lists.shared.get(&peer).is_some_and(|it| it.asked == page.asked)
+        self.leadership.repair.lists.shared.get(&peer).is_some_and(|it| it.asked == page.asked)
     }
 
     /// A leader that has been deposed may lack postings, and one that has not may have yet to apply a Prepare.
@@ -104,7 +104,7 @@ impl<B: Book> Leader<'_, B> {
         (!is_searching).then_some(())?;
         let mut torn = vec![];
         for &position @ Position { timestamp, identity } in &page.unposted {
-            (!self.leadership.transfers.contains_key(&identity)).then_some(())?;
+            (!self.leadership.coordinator.transfers.contains_key(&identity)).then_some(())?;
             let outcome = self.ledger.book.decision(identity).ok()?.map(|it| it.outcome);
             torn.extend((outcome == Some(Outcome::confirmed(timestamp))).then_some(position));
         }
@@ -117,7 +117,8 @@ impl<B: Book> Leader<'_, B> {
         if !lost_draws.is_empty() {
             self.leadership.log_agreement(AgreementRecord::LostDraws(lost_draws));
         }
-        let SharedQuestion { review_until, .. } = self.leadership.lists.shared.remove(&peer)?;
+        let SharedQuestion { review_until, .. } =
+            self.leadership.repair.lists.shared.remove(&peer)?;
         let cursor =
             review_until.map_or(page.next, |until| self.go_on_reviewing(peer, page, until));
         if cursor != SharedCursor::End || !lost.is_empty() {

@@ -14,9 +14,9 @@ use meridian_protocol::wire::{
 };
 use meridian_time::{Span, Timestamp};
 
-use super::escrow::{Age, ClaimRequest, Claimant, EscrowVerdict, Waiter};
 use super::remote_attempts::{ParkedPrepare, Rare, RemoteAttempt, Unprepared};
 use super::{Leader, LookupError, RareAfterCommit};
+use crate::leader::escrow::{Age, ClaimRequest, Claimant, EscrowVerdict, Waiter};
 use crate::ledger::{DependencyState, Posting, PrepareNumber, Record, VoteState};
 
 /// An owner that says nothing is waiting for a third group, which more asking does not hurry.
@@ -44,7 +44,7 @@ fn claim_request<'a>(prepare: &Prepare, postings: &'a [Posting]) -> ClaimRequest
 }
 
 impl<B: Book> Leader<'_, B> {
-    pub(super) fn vote(&mut self, to: Endpoint, attempt: AttemptId, vote: Vote) {
+    pub(crate) fn vote(&mut self, to: Endpoint, attempt: AttemptId, vote: Vote) {
         let vote = if matches!(vote, Vote::Fenced) { self.fenced_vote() } else { vote };
         let message =
             LedgerMessage::Vote { serial: attempt.serial, participant: self.group(), vote };
@@ -70,7 +70,12 @@ impl<B: Book> Leader<'_, B> {
         let Some(asked) = asked else {
             let head = StampedHead { from: self.group(), term: serial.term };
             let row = Stamped { sequence: serial.sequence, position: open.unwrap_or(0), at: stamp };
-            return self.leadership.votes.rows(self.lane.peers, to, owner, head).push(row);
+            return self
+                .leadership
+                .participant
+                .votes
+                .rows(self.lane.peers, to, owner, head)
+                .push(row);
         };
         // One that is no longer open was ended by the owner's log, so its Begin is the one in that log.
         let is_upheld = open.is_none_or(|prepare| self.matches_trace(prepare, asked));
@@ -90,14 +95,15 @@ impl<B: Book> Leader<'_, B> {
                 self.ignore_late(from, attempt, term);
             }
             VoteState::Riding => {
-                if let Some(prepare) = self.leadership.remote_attempts.find(attempt) {
-                    self.leadership.remote_attempts.at(prepare).coordinator = Some(from);
+                if let Some(prepare) = self.leadership.participant.remote_attempts.find(attempt) {
+                    self.leadership.participant.remote_attempts.at(prepare).coordinator =
+                        Some(from);
                 }
             }
             VoteState::Fenced => self.vote(from, attempt, Vote::Fenced),
             VoteState::Prepared(stamp) => {
                 self.lane.turn.counters.repeated_prepares += 1;
-                let open = self.leadership.remote_attempts.find(attempt);
+                let open = self.leadership.participant.remote_attempts.find(attempt);
                 self.vote_for(from, attempt, (open, stamp), asked);
             }
         }
@@ -112,9 +118,10 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn prepare_all(&mut self, from: Endpoint, Batch { head, rows }: &Batch<Prepare>) {
+    pub(crate) fn prepare_all(&mut self, from: Endpoint, Batch { head, rows }: &Batch<Prepare>) {
         let Some(highest) = rows.iter().max_by_key(|row| row.sequence) else { return };
-        let unlogged = self.leadership.remote_attempts.raise_newest(head.attempt(highest));
+        let unlogged =
+            self.leadership.participant.remote_attempts.raise_newest(head.attempt(highest));
         // Nearly every row is above all its owner's earlier ones, and so cannot be a copy.
         let mut newest = unlogged.max(self.ledger.state.participant_votes.newest(head.owner));
         for row in rows {
@@ -134,14 +141,14 @@ impl<B: Book> Leader<'_, B> {
     #[inline(never)]
     fn is_new(&mut self, from: Endpoint, attempt: AttemptId) -> bool {
         self.is_unseen(from, attempt, None)
-            && self.leadership.remote_attempts.find(attempt).is_none()
-            && !self.leadership.remote_attempts.unprepared.contains_key(&attempt)
+            && self.leadership.participant.remote_attempts.find(attempt).is_none()
+            && !self.leadership.participant.remote_attempts.unprepared.contains_key(&attempt)
     }
 
     #[inline]
     fn prepare(&mut self, from: Endpoint, head: &PrepareHead, prepare: &Prepare) {
         let attempt = head.attempt(prepare);
-        // An owner that we await may have to [ask us again](super::histories) what it has lost.
+        // An owner that we await may have to [ask us again](crate::leader::repair::histories) what it has lost.
         if self.is_full_for_remote_attempts()
             || self.ledger.state.agreement.awaited.contains_key(&attempt.owner)
                 && self.lane.turn.keeps(Safeguard::Aftermath)
@@ -200,7 +207,7 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     fn would_hold_up_reads(&self, owner: Endpoint, postings: &[Posting]) -> bool {
         self.lane.peers.is_laggard(self.lane.turn, owner, self.lane.disk_wait)
-            && postings.iter().any(|it| self.leadership.reads.wait_for(it.slot))
+            && postings.iter().any(|it| self.leadership.reads.blocked.wait_for(it.slot))
     }
 
     fn schedule_remote(
@@ -247,6 +254,7 @@ impl<B: Book> Leader<'_, B> {
                     Claimant { prepare, stamp, age: claim_request.age, is_funded, depth };
                 let place = self.claim(postings, &mut claimant, ruling);
                 self.leadership
+                    .participant
                     .remote_attempts
                     .insert(prepare, RemoteAttempt::new(attempt, Some(from), place));
                 if is_careful {
@@ -268,6 +276,7 @@ impl<B: Book> Leader<'_, B> {
                 let mut parked = Box::new(ParkedPrepare { head, row, postings, parity: 0 });
                 parked.parity = parked.parity();
                 self.leadership
+                    .participant
                     .remote_attempts
                     .unprepared
                     .insert(attempt, Unprepared::Parked(from, parked));
@@ -294,9 +303,9 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn retry_remote(&mut self, attempt: AttemptId) {
+    pub(crate) fn retry_remote(&mut self, attempt: AttemptId) {
         if let Some(Unprepared::Parked(_, parked)) =
-            self.leadership.remote_attempts.unprepared.get(&attempt)
+            self.leadership.participant.remote_attempts.unprepared.get(&attempt)
             && self.ledger.passes_parity(parked.parity == parked.parity())
             && let postings = parked.postings.clone()
             && self.rule_remote(attempt, claim_request(&parked.row, &postings))
@@ -307,7 +316,7 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn evict_remote(&mut self, attempt: AttemptId) {
+    pub(crate) fn evict_remote(&mut self, attempt: AttemptId) {
         let (from, ..) =
             self.unpark_remote(attempt).expect("only parked remote attempts are queued");
         self.vote(from, attempt, Vote::Contended);
@@ -315,12 +324,12 @@ impl<B: Book> Leader<'_, B> {
 
     /// A careful remote attempt has claimed little elsewhere, so it is seldom part of a deadlock, and is
     /// held to wait-die only once it has waited for a round or two.
-    pub(super) fn apply_deferred_wait_die(&mut self) {
+    pub(crate) fn apply_deferred_wait_die(&mut self) {
         let now = self.lane.turn.now;
         while let Some((_, attempt, more)) =
-            self.leadership.patient.pop_front_if(|first| first.0 <= now)
+            self.leadership.participant.patient.pop_front_if(|first| first.0 <= now)
         {
-            let found = self.leadership.remote_attempts.unprepared.get(&attempt);
+            let found = self.leadership.participant.remote_attempts.unprepared.get(&attempt);
             let Some(Unprepared::Parked(_, parked)) = found else { continue };
             if more > 0
                 || self.leadership.escrow.may_park(claim_request(&parked.row, &parked.postings))
@@ -335,7 +344,11 @@ impl<B: Book> Leader<'_, B> {
 
     fn defer_wait_die(&mut self, attempt: AttemptId, more: u8) {
         let patience = Span::from_nanos(self.lane.turn.profile.starving.as_nanos() / 2);
-        self.leadership.patient.push_back((self.lane.turn.now + patience, attempt, more));
+        self.leadership.participant.patient.push_back((
+            self.lane.turn.now + patience,
+            attempt,
+            more,
+        ));
     }
 
     /// Does nothing to a remote attempt that is not parked.
@@ -343,7 +356,7 @@ impl<B: Book> Leader<'_, B> {
         &mut self,
         attempt: AttemptId,
     ) -> Option<(Endpoint, Box<ParkedPrepare>)> {
-        let unprepared = &mut self.leadership.remote_attempts.unprepared;
+        let unprepared = &mut self.leadership.participant.remote_attempts.unprepared;
         unprepared.get(&attempt).filter(|it| matches!(it, Unprepared::Parked(..)))?;
         let Unprepared::Parked(from, mut parked) = unprepared.remove(&attempt)? else {
             return None;
@@ -360,8 +373,8 @@ impl<B: Book> Leader<'_, B> {
 
     /// Its Prepare is committed, with this stamp.
     #[inline]
-    pub(super) fn prepared(&mut self, prepare: PrepareNumber, stamp: Timestamp) {
-        let remote = self.leadership.remote_attempts.at(prepare);
+    pub(crate) fn prepared(&mut self, prepare: PrepareNumber, stamp: Timestamp) {
+        let remote = self.leadership.participant.remote_attempts.at(prepare);
         let (attempt, Rare { asked_about, .. }) = (remote.attempt, remote.rare());
         remote.asked = Some(self.lane.peers.sent_now(self.lane.turn, attempt.owner));
         remote.is_prepared = true;
@@ -378,8 +391,8 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// For a rider, if its credits are decided.
-    pub(super) fn give_vote(&mut self, prepare: PrepareNumber) {
-        let Some(remote) = self.leadership.remote_attempts.get(prepare) else { return };
+    pub(crate) fn give_vote(&mut self, prepare: PrepareNumber) {
+        let Some(remote) = self.leadership.participant.remote_attempts.get(prepare) else { return };
         let (attempt, Rare { asked_about, result }) = (remote.attempt, remote.rare());
         if let Some(committed) = result {
             return self.resolve(prepare, committed);
@@ -389,7 +402,7 @@ impl<B: Book> Leader<'_, B> {
             VoteState::Fenced => None,
             VoteState::Riding | VoteState::Past | VoteState::Unseen => return,
         };
-        match (self.leadership.remote_attempts.at(prepare).coordinator.take(), stamp) {
+        match (self.leadership.participant.remote_attempts.at(prepare).coordinator.take(), stamp) {
             (Some(to), Some(stamp)) => {
                 self.vote_for(to, attempt, (Some(prepare), stamp), asked_about)
             }
@@ -398,7 +411,7 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn fence(&mut self, from: Endpoint, attempt: AttemptId, trace: Trace) {
+    pub(crate) fn fence(&mut self, from: Endpoint, attempt: AttemptId, trace: Trace) {
         // If we have missed its Abort, our vote still stands, though a later attempt has been posted.
         let needs_history = match self.ledger.state.participant_votes.recall(attempt) {
             VoteState::Past => true,
@@ -408,9 +421,9 @@ impl<B: Book> Leader<'_, B> {
         if needs_history {
             return self.recall(from, attempt, trace);
         }
-        let open = self.leadership.remote_attempts.find(attempt);
+        let open = self.leadership.participant.remote_attempts.find(attempt);
         if let Some(prepare) = open {
-            let remote = self.leadership.remote_attempts.at(prepare);
+            let remote = self.leadership.participant.remote_attempts.at(prepare);
             remote.rare.get_or_insert_default().asked_about = Some(trace.digest);
         }
         if !self.is_unseen(from, attempt, Some(trace.digest)) {
@@ -418,40 +431,43 @@ impl<B: Book> Leader<'_, B> {
         }
         self.unpark_remote(attempt);
         if let Some(prepare) = open {
-            self.leadership.remote_attempts.at(prepare).coordinator = Some(from);
+            self.leadership.participant.remote_attempts.at(prepare).coordinator = Some(from);
         } else if self
             .leadership
+            .participant
             .remote_attempts
             .unprepared
             .insert(attempt, Unprepared::Fencing(from))
             .is_none()
         {
             self.lane.turn.counters.fences += 1;
-            self.leadership.remote_attempts.raise_newest(attempt);
+            self.leadership.participant.remote_attempts.raise_newest(attempt);
             self.leadership.log_then(&Record::Fence { attempt }, RareAfterCommit::Fenced(attempt));
         }
     }
 
-    pub(super) fn fenced(&mut self, attempt: AttemptId) {
+    pub(crate) fn fenced(&mut self, attempt: AttemptId) {
         if let Some(Unprepared::Fencing(to)) =
-            self.leadership.remote_attempts.unprepared.remove(&attempt)
+            self.leadership.participant.remote_attempts.unprepared.remove(&attempt)
         {
             self.vote(to, attempt, Vote::Fenced);
         }
     }
 
-    pub(super) fn commit_all(&mut self, Batch { head, rows }: &Batch<Stamped>) {
+    pub(crate) fn commit_all(&mut self, Batch { head, rows }: &Batch<Stamped>) {
         for row in rows {
             let attempt = AttemptId { owner: head.from, serial: head.serial(row) };
-            if let Some(prepare) = self.leadership.remote_attempts.find_at(attempt, row.position) {
+            if let Some(prepare) =
+                self.leadership.participant.remote_attempts.find_at(attempt, row.position)
+            {
                 self.resolve(prepare, Some(row.at));
             }
         }
     }
 
     /// The owner's group may have lost commits from before `lost_until`.
-    pub(super) fn abort_remote(&mut self, attempt: AttemptId, lost_until: Option<Timestamp>) {
-        if let Some(prepare) = self.leadership.remote_attempts.find(attempt) {
+    pub(crate) fn abort_remote(&mut self, attempt: AttemptId, lost_until: Option<Timestamp>) {
+        if let Some(prepare) = self.leadership.participant.remote_attempts.find(attempt) {
             lost_until.inspect(|&until| self.reconcile_if_in_doubt(prepare, until, false));
             self.resolve(prepare, None);
         } else {
@@ -463,7 +479,7 @@ impl<B: Book> Leader<'_, B> {
         if !self.ledger.is_prepare_intact(prepare) {
             return;
         }
-        let remote = self.leadership.remote_attempts.at(prepare);
+        let remote = self.leadership.participant.remote_attempts.at(prepare);
         let awaits_credits =
             || self.ledger.state.rides.dependency_state(prepare) == DependencyState::Waiting;
         if !remote.is_prepared || committed.is_some() && awaits_credits() {
@@ -471,7 +487,7 @@ impl<B: Book> Leader<'_, B> {
             return;
         }
         let place = remote.place;
-        self.leadership.remote_attempts.remove(prepare);
+        self.leadership.participant.remote_attempts.remove(prepare);
         self.leadership.turns.wake(|| self.ledger.prepared(prepare).body.original());
         let committed = committed.and_then(|at| self.posting_time(prepare, at));
         match committed {
@@ -519,9 +535,9 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Asks after the results that are overdue.
-    pub(super) fn sweep_remote_attempts(&mut self) {
+    pub(crate) fn sweep_remote_attempts(&mut self) {
         let (participant, lane) = (self.group(), &mut self.lane);
-        let old = self.leadership.remote_attempts.old(
+        let old = self.leadership.participant.remote_attempts.old(
             lane.turn.now,
             lane.peers.links.patience(),
             self.ledger.state.prepared.next_number(),

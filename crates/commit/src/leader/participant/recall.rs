@@ -35,13 +35,13 @@ pub struct Search {
 }
 
 impl<B: Book> Leader<'_, B> {
-    pub(super) fn recall(&mut self, to: Endpoint, attempt: AttemptId, trace: Trace) {
+    pub(crate) fn recall(&mut self, to: Endpoint, attempt: AttemptId, trace: Trace) {
         self.unpark_remote(attempt);
         let Some(slot) = self.ledger.book.find(trace.leg.wallet) else {
             return self.vote(to, attempt, Vote::Recalled(None));
         };
-        let open = self.leadership.remote_attempts.find(attempt);
-        let (searches, until) = (&mut self.leadership.searches, self.leadership.floor);
+        let open = self.leadership.participant.remote_attempts.find(attempt);
+        let (searches, until) = (&mut self.leadership.participant.searches, self.leadership.floor);
         if let Some(search) = searches.iter_mut().find(|it| it.attempt == attempt) {
             search.to = to;
         } else if searches.len() < SEARCHES_MAX {
@@ -50,15 +50,16 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn search_history(&mut self) {
+    pub(crate) fn search_history(&mut self) {
         for _ in 0..PAGES_PER_SWEEP {
-            let Some(&Search { slot, mut after, mut until, .. }) = self.leadership.searches.front()
+            let Some(&Search { slot, mut after, mut until, .. }) =
+                self.leadership.participant.searches.front()
             else {
                 return;
             };
-            let all = std::mem::take(&mut self.leadership.searches).into_iter();
+            let all = std::mem::take(&mut self.leadership.participant.searches).into_iter();
             let (of_wallet, others): (VecDeque<_>, _) = all.partition(|it| it.slot == slot);
-            self.leadership.searches = others;
+            self.leadership.participant.searches = others;
             for search in &of_wallet {
                 (after, until) = (after.min(search.after), until.max(search.until));
             }
@@ -75,7 +76,7 @@ impl<B: Book> Leader<'_, B> {
                 match (found, page.get(PAGE_ROWS - 1)) {
                     (None, Some(last)) => {
                         let after = after.max(last.position);
-                        self.leadership.searches.push_back(Search { after, ..search });
+                        self.leadership.participant.searches.push_back(Search { after, ..search });
                     }
                     _ => self.end_search(search, found.map(|it| it.position.timestamp)),
                 }
@@ -93,7 +94,7 @@ impl<B: Book> Leader<'_, B> {
                 posted
             }
             (None, Some(prepare)) => {
-                let is_open = self.leadership.remote_attempts.get(prepare).is_some()
+                let is_open = self.leadership.participant.remote_attempts.get(prepare).is_some()
                     && self.ledger.state.prepared.get(prepare).is_some();
                 // The owner will ask again.
                 if !is_open

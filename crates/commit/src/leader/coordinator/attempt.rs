@@ -11,10 +11,10 @@ use meridian_protocol::wire::{AttemptId, LedgerMessage, Prepare, PrepareHead, Tr
 use meridian_time::{Monotonic, Span, Timestamp};
 use smallvec::SmallVec;
 
-use super::escrow::Place;
-use super::outbox::Outbox;
 use super::packed::Subject;
 use super::pending::{FundsCheck, PendingTransfer, TransferView};
+use crate::leader::escrow::Place;
+use crate::leader::outbox::Outbox;
 use crate::ledger::{Posting, PrepareNumber, Ring};
 use crate::{Context, parity};
 

@@ -12,7 +12,7 @@ use meridian_time::{Monotonic, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::Leader;
-use super::reads::Obstacle;
+use super::blocked::Obstacle;
 use super::strong::Confirmation;
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl<B: Book> Leader<'_, B> {
     /// `held_ahead` is how many of the entries that we have yet to apply any follower had, if all have answered.
     pub fn front_round_confirmed(&mut self, round: FrontRound, held_ahead: Option<usize>) {
         let (now, voted) = (self.lane.turn.now, held_ahead.map(|it| self.closed_after(it)));
-        let rounds = &mut self.leadership.unconfirmed.of_fronts;
+        let rounds = &mut self.leadership.reads.unconfirmed.of_fronts;
         while let Some((_, old)) = rounds.expiries.pop_front_if(|it| it.0 <= now) {
             rounds.confirmed.remove(&old);
         }
@@ -50,18 +50,18 @@ impl<B: Book> Leader<'_, B> {
 
     /// For the reads that a round of our own has confirmed first.
     #[inline]
-    pub(super) fn give_up_front_rounds(&mut self) {
-        let confirmed = self.leadership.unconfirmed.confirmed;
+    pub(crate) fn give_up_front_rounds(&mut self) {
+        let confirmed = self.leadership.reads.unconfirmed.confirmed;
         while let Some((_, round)) =
-            self.leadership.unconfirmed.of_fronts.awaited.pop_front_if(|it| it.0 <= confirmed)
+            self.leadership.reads.unconfirmed.of_fronts.awaited.pop_front_if(|it| it.0 <= confirmed)
         {
             self.wake_reads_of(round);
         }
     }
 
     fn wake_reads_of(&mut self, round: FrontRound) {
-        self.leadership.reads.mark_dirty(Obstacle::Round(round));
-        self.leadership.reads_dirty = true;
+        self.leadership.reads.blocked.mark_dirty(Obstacle::Round(round));
+        self.leadership.reads.are_dirty = true;
     }
 
     /// Takes what its front's round has shown for a read at `at`, or waits if that may yet save it time.
@@ -72,7 +72,7 @@ impl<B: Book> Leader<'_, B> {
         at: Timestamp,
     ) -> Result<(), Obstacle> {
         let Some(round) = confirmation.front_round else { return Ok(()) };
-        let unconfirmed = &self.leadership.unconfirmed;
+        let unconfirmed = &self.leadership.reads.unconfirmed;
         match unconfirmed.of_fronts.confirmed.get(&round) {
             Some(&Some(voted)) => {
                 confirmation.voted = confirmation.voted.min(Some(voted));

@@ -31,12 +31,12 @@ impl<B: Book> Leader<'_, B> {
             return;
         }
         let logged = self.ledger.state.agreement.peer_losses.get(&peer).copied();
-        let known = self.leadership.peer_losses.get(&peer).copied().unwrap_or(logged);
+        let known = self.leadership.repair.peer_losses.get(&peer).copied().unwrap_or(logged);
         if known.is_some_and(|it| !losses.contains(&it)) {
-            self.leadership.peer_losses.insert(peer, None);
+            self.leadership.repair.peer_losses.insert(peer, None);
             self.leadership.log_agreement(AgreementRecord::PeerParted { peer });
         } else if let Some(&term) = losses.last().filter(|&&it| is_answer && Some(it) != known) {
-            self.leadership.peer_losses.insert(peer, Some(term));
+            self.leadership.repair.peer_losses.insert(peer, Some(term));
             self.leadership.log_agreement(AgreementRecord::PeerLoss { peer, term });
         }
     }

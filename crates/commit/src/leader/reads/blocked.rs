@@ -15,9 +15,9 @@ use meridian_protocol::wire::{Answer, FrontRound, MovedUp, Query, ReadMode};
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Timestamp};
 
-use super::hashing::{SmallKeyMap, small_key_map};
 use super::strong::Confirmation;
-use super::{Leader, Leadership, RareAfterCommit};
+use super::{Leader, Leadership, RareAfterCommit, Reads};
+use crate::leader::hashing::{SmallKeyMap, small_key_map};
 use crate::ledger::Record;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -165,8 +165,8 @@ impl BlockedReads {
     }
 
     pub fn mark_all_dirty(&mut self) {
-        super::tables::shrink_after_burst(&mut self.queues, 0);
-        super::tables::shrink_after_burst(&mut self.strong, self.len);
+        crate::leader::tables::shrink_after_burst(&mut self.queues, 0);
+        crate::leader::tables::shrink_after_burst(&mut self.strong, self.len);
         self.taken.shrink_to(self.taken.capacity() / 2);
         self.dirty.extend(self.queues.keys());
     }
@@ -228,31 +228,31 @@ impl Served {
 }
 
 impl<B: Book> Leader<'_, B> {
-    pub(super) fn read(&mut self, caller: Caller, at: Timestamp, query: &Query) {
-        if query.is_strong() && self.leadership.reads.strong.contains_key(&caller) {
+    pub(crate) fn read(&mut self, caller: Caller, at: Timestamp, query: &Query) {
+        if query.is_strong() && self.leadership.reads.blocked.strong.contains_key(&caller) {
             return;
         }
         self.leadership.floor = self.leadership.floor.max(at);
         // The scans that follow a strong timestamp would each need an entry for this.
         if matches!(query, Query::Scan { .. } | Query::Newest(_)) {
             self.close(at);
-        } else if at + self.lane.turn.profile.lease_renewal > self.leadership.lease_asked {
+        } else if at + self.lane.turn.profile.lease_renewal > self.leadership.reads.lease_asked {
             self.renew_lease(at);
         }
         let mut read = Read { at, confirmation: None };
         read.confirmation = query.is_strong().then(|| self.begin_strong_read(&mut read.at, query));
         let result = self.try_read(&mut read, query);
-        read.confirmation.inspect(|&it| self.leadership.unconfirmed.ask_majority(it));
+        read.confirmation.inspect(|&it| self.leadership.reads.unconfirmed.ask_majority(it));
         match result {
             Ok((after, answer)) => self.answer_read(caller, read, after, answer),
             Err(Obstacle::Bulk) => self.read_later(caller, at, query),
-            Err(_) if self.leadership.reads.len() >= self.waiting_reads_max() => {
+            Err(_) if self.leadership.reads.blocked.len() >= self.waiting_reads_max() => {
                 self.answer(caller, at, Answer::Again);
             }
             Err(obstacle) => {
                 let blocked =
                     BlockedRead { query: Kept::new(query), read, since: self.lane.turn.now };
-                let is_new = self.leadership.reads.insert(obstacle, caller, blocked);
+                let is_new = self.leadership.reads.blocked.insert(obstacle, caller, blocked);
                 self.lane.turn.counters.reads_blocked += u64::from(is_new);
             }
         }
@@ -307,7 +307,7 @@ impl<B: Book> Leader<'_, B> {
 
     fn renew_lease(&mut self, at: Timestamp) {
         let end = self.close(at) + self.lane.turn.profile.lease;
-        self.leadership.lease_asked = end;
+        self.leadership.reads.lease_asked = end;
         self.leadership.log_then(&Record::Lease { end }, RareAfterCommit::Leased(end));
         self.lane.turn.counters.leases += 1;
     }
@@ -316,12 +316,12 @@ impl<B: Book> Leader<'_, B> {
     /// timestamp may be ahead of the clocks, but the log is about to reach it.
     #[inline]
     fn readable(&self) -> Timestamp {
-        self.leadership.lease_end.max(self.ledger.state.closed)
+        self.leadership.reads.lease_end.max(self.ledger.state.closed)
     }
 
-    pub(super) fn retry_reads(&mut self) {
+    pub(crate) fn retry_reads(&mut self) {
         let (now, readable) = (self.lane.turn.now, self.readable());
-        let Leadership { reads, escrow, .. } = &mut *self.leadership;
+        let Leadership { reads: Reads { blocked: reads, .. }, escrow, .. } = &mut *self.leadership;
         reads.mark_others_dirty();
         let expired = |it: &BlockedRead| now - it.since > timing::REQUEST_DEADLINE;
         let mut due = reads.take_due(|obstacle, at, blocked| match obstacle {
@@ -344,11 +344,11 @@ impl<B: Book> Leader<'_, B> {
                 Err(Obstacle::Bulk) => self.read_later(caller, read.at, query),
                 Err(_) if expired(&blocked) => self.answer(caller, read.at, Answer::Again),
                 Err(obstacle) => {
-                    self.leadership.reads.insert(obstacle, caller, blocked);
+                    self.leadership.reads.blocked.insert(obstacle, caller, blocked);
                 }
             }
         }
-        self.leadership.reads.taken = due;
+        self.leadership.reads.blocked.taken = due;
     }
 
     /// The answer, and the timestamp that it depends on.
@@ -397,8 +397,8 @@ impl<B: Book> Leader<'_, B> {
                 Ok((at, Answer::Again))
             }
             Query::Lookup(identity) | Query::Reference(identity) => {
-                match self.leadership.transfers.get(identity) {
-                    None if self.leadership.transfers.contains_key(identity) => {
+                match self.leadership.coordinator.transfers.get(identity) {
+                    None if self.leadership.coordinator.transfers.contains_key(identity) => {
                         Ok((at, Answer::Found(Found::Pending)))
                     }
                     None => Ok(self
@@ -451,7 +451,11 @@ impl<B: Book> Leader<'_, B> {
                 _ if how == ReadMode::States => {
                     balances.extend(self.ledger.wallet_at(slot, at)?.to_words())
                 }
-                _ => balances.push(self.leadership.served.balance(&self.ledger.book, slot, at)?),
+                _ => balances.push(self.leadership.reads.served.balance(
+                    &self.ledger.book,
+                    slot,
+                    at,
+                )?),
             }
         }
         Ok(Answer::Balances(balances))

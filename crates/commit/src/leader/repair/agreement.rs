@@ -98,12 +98,12 @@ impl SumChecks {
 
 impl Leadership {
     pub(super) fn compare_urgently(&mut self) {
-        self.comparisons = SumChecks { begins_urgently: true, ..SumChecks::default() };
+        self.repair.comparisons = SumChecks { begins_urgently: true, ..SumChecks::default() };
     }
 
     /// Whether an urgent question is yet to be asked or answered.
     pub fn is_comparing(&self) -> bool {
-        let SumChecks { began, begins_urgently, asking, .. } = &self.comparisons;
+        let SumChecks { began, begins_urgently, asking, .. } = &self.repair.comparisons;
         *begins_urgently && began.is_none() || asking.iter().any(|it| it.is_urgent)
     }
 
@@ -135,16 +135,16 @@ impl<B: Book> Leader<'_, B> {
                 self.choose_peers(present);
                 self.send_sums(present);
             }
-        } else if !self.leadership.comparisons.is_restarting_sums
+        } else if !self.leadership.repair.comparisons.is_restarting_sums
             && let Some(start) = self.second_above_all_postings()
         {
-            self.leadership.comparisons.is_restarting_sums = true;
+            self.leadership.repair.comparisons.is_restarting_sums = true;
             let record = AgreementRecord::SumsRestarted { start };
             self.leadership.log_agreement_then(record, AgreementStep::CompareAfresh);
         }
     }
 
-    pub(super) fn hear_of_agreement(
+    pub(crate) fn hear_of_agreement(
         &mut self,
         from: Endpoint,
         peer: GroupId,
@@ -189,15 +189,15 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn follow_up_agreement(&mut self, step: AgreementStep) {
+    pub(crate) fn follow_up_agreement(&mut self, step: AgreementStep) {
         match step {
             AgreementStep::CompareAfresh => self.leadership.compare_urgently(),
-            AgreementStep::BeginChecks => self.leadership.restart_checks.is_unlogged = false,
+            AgreementStep::BeginChecks => self.leadership.repair.restart_checks.is_unlogged = false,
             AgreementStep::AnswerCheck(to, peer, asked) => self.answer_check(to, peer, asked),
             AgreementStep::Answer(to, peer, theirs) => self.answer_sum(to, peer, theirs),
             AgreementStep::List(to, peer, listing) => self.list(to, peer, listing),
             AgreementStep::ListShared(peer, asker) => {
-                _ = self.leadership.shared_listings.insert(peer, asker)
+                _ = self.leadership.repair.shared_listings.insert(peer, asker)
             }
             AgreementStep::JudgeShared(peer, page) => _ = self.judge_shared(peer, &page),
             AgreementStep::FindLegs(to, peer, asked) => self.tell_of_legs(to, peer, &asked),
@@ -213,13 +213,16 @@ impl<B: Book> Leader<'_, B> {
     /// is never committed. If it is, our group has lost that term, and the Prepare would stay open
     /// for ever and keep both groups' sums from being compared.
     #[cold]
-    pub(super) fn hear_of_lost_term(&mut self, peer: GroupId, term: u64) {
+    pub(crate) fn hear_of_lost_term(&mut self, peer: GroupId, term: u64) {
         let agreement = &self.ledger.state.agreement;
         let is_explained = agreement.disagreement.is_some()
             || agreement.must_skip_terms
             || may_have_gone_back(self.leadership.term, term);
         if !is_explained
-            && !std::mem::replace(&mut self.leadership.comparisons.has_heard_of_lost_term, true)
+            && !std::mem::replace(
+                &mut self.leadership.repair.comparisons.has_heard_of_lost_term,
+                true,
+            )
         {
             self.log_disagreement(peer);
         }
@@ -245,12 +248,12 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Before a record that posts a remote attempt otherwise than its owner did.
-    pub(super) fn spoil_sums(&mut self) {
+    pub(crate) fn spoil_sums(&mut self) {
         self.leadership.log_agreement(AgreementRecord::SumsSpoiled);
     }
 
     /// It is dropped if too much waits already. Its sender asks again.
-    pub(super) fn close_then(&mut self, at: Timestamp, then: AgreementStep) {
+    pub(crate) fn close_then(&mut self, at: Timestamp, then: AgreementStep) {
         if self.leadership.then.len() < self.lane.turn.config.limits.requests {
             self.leadership
                 .log_then(&Record::Close(at), RareAfterCommit::Agreement(Box::new(then)));
@@ -262,7 +265,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Whether its safe time stands still only for want of a record. An open Prepare would hold it anyway.
-    pub(super) fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.ledger.state.prepared.len() == 0
     }
 
@@ -282,7 +285,7 @@ impl<B: Book> Leader<'_, B> {
     fn choose_peers(&mut self, present: Second) {
         let (group, groups) = (self.group(), self.ledger.sharding.groups);
         let (agreement, comparisons) =
-            (&self.ledger.state.agreement, &mut self.leadership.comparisons);
+            (&self.ledger.state.agreement, &mut self.leadership.repair.comparisons);
         let is_first = comparisons.began.is_none();
         if is_first {
             comparisons.last = group;
@@ -308,11 +311,11 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn send_sums(&mut self, present: Second) {
-        if self.leadership.comparisons.asking.is_empty() {
+        if self.leadership.repair.comparisons.asking.is_empty() {
             return;
         }
         let at = second_at_or_below(self.ledger.safe_time()).min(present);
-        let mut asking = std::mem::take(&mut self.leadership.comparisons.asking);
+        let mut asking = std::mem::take(&mut self.leadership.repair.comparisons.asking);
         asking.retain_mut(|question| {
             let peer = question.peer;
             if question.sent.is_some() {
@@ -340,7 +343,7 @@ impl<B: Book> Leader<'_, B> {
             }
             question.is_urgent
         });
-        self.leadership.comparisons.asking = asking;
+        self.leadership.repair.comparisons.asking = asking;
     }
 
     /// None unless it is final, and may be compared.
@@ -357,7 +360,7 @@ impl<B: Book> Leader<'_, B> {
         let Some(ours) = self.sum_at(peer, theirs.at) else { return };
         // It may be from a leader that has been written off since, with commits that we have then aborted.
         if !self.agree(peer, ours, theirs) && self.ledger.state.agreement.disagreement.is_none() {
-            self.leadership.comparisons.ask(peer, theirs.at, true);
+            self.leadership.repair.comparisons.ask(peer, theirs.at, true);
         }
         let message = self.agreement_message(AgreementMessage::Compared(ours));
         self.lane.peers.tell(to, peer, message);
@@ -372,10 +375,10 @@ impl<B: Book> Leader<'_, B> {
         // The question stays until the record is applied, so that the group does not pass for whole.
         match self.ledger.state.agreement.disagreement {
             None => {
-                self.leadership.comparisons.ask(peer, theirs.at, true);
+                self.leadership.repair.comparisons.ask(peer, theirs.at, true);
                 self.leadership.log_agreement(AgreementRecord::Disagreed { peer, at: theirs.at });
             }
-            Some(_) => self.leadership.comparisons.asking.retain(|it| it.peer != peer),
+            Some(_) => self.leadership.repair.comparisons.asking.retain(|it| it.peer != peer),
         }
     }
 
@@ -394,7 +397,7 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.log_agreement(AgreementRecord::Baseline { peer, baseline });
         }
         self.lane.turn.counters.sums_agreed += 1;
-        let SumChecks { agreed, asking, .. } = &mut self.leadership.comparisons;
+        let SumChecks { agreed, asking, .. } = &mut self.leadership.repair.comparisons;
         agreed.entry(peer).and_modify(|it| *it = at.max(*it)).or_insert(at);
         asking.retain(|it| it.peer != peer || it.at_least > at);
         true

@@ -33,19 +33,19 @@ pub struct MarkedRequest {
 
 impl<B: Book> Leader<'_, B> {
     /// The decision, if it is marked and the other groups can be asked about it.
-    pub(super) fn marked_decision(&self, identity: Identity) -> Option<Decision> {
+    pub(crate) fn marked_decision(&self, identity: Identity) -> Option<Decision> {
         let agreement = &self.ledger.state.agreement;
         agreement.half_applied.get(&identity)?;
         let decision = self.ledger.book.decision(identity).ok()??;
         self.is_marked(&decision).then_some(decision)
     }
 
-    pub(super) fn is_marked(&self, decision: &Decision) -> bool {
+    pub(crate) fn is_marked(&self, decision: &Decision) -> bool {
         self.ledger.state.agreement.lacks_legs(decision)
             && decision.outcome.verdict == Verdict::Confirmed
     }
 
-    pub(super) fn look_up_marked(&mut self, caller: Caller, decision: &Decision) {
+    pub(crate) fn look_up_marked(&mut self, caller: Caller, decision: &Decision) {
         let found = Found::Final(Box::new((decision.transfer.clone(), decision.outcome)));
         match self.lane.turn.limit_lookup(Answer::Found(found), caller.token) {
             found @ Answer::Found(_) => self.answer_marked(caller, decision, found),
@@ -53,7 +53,7 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn answer_marked(&mut self, caller: Caller, decision: &Decision, if_whole: Answer) {
+    pub(crate) fn answer_marked(&mut self, caller: Caller, decision: &Decision, if_whole: Answer) {
         let (transfer, timestamp) = (&decision.transfer, decision.outcome.timestamp);
         let mut legs = BTreeMap::<GroupId, Vec<Leg>>::new();
         for &leg in transfer.legs.iter().filter(|it| transfer.has_effect(it)) {
@@ -70,7 +70,7 @@ impl<B: Book> Leader<'_, B> {
         };
         // A restore can have joined the group that lost them to ours.
         let own = question(legs.remove(&self.group()).unwrap_or_default());
-        let has_room = self.leadership.marked.len() < self.lane.turn.config.limits.requests;
+        let has_room = self.leadership.repair.marked.len() < self.lane.turn.config.limits.requests;
         match self.has_legs(&own).filter(|_| has_room) {
             None => self.answer(caller, timestamp, Answer::Again),
             Some(false) => self.answer(caller, timestamp, Answer::HalfApplied(timestamp)),
@@ -78,7 +78,7 @@ impl<B: Book> Leader<'_, B> {
             Some(true) => {
                 let (came, awaited) = (self.lane.turn.now, legs.keys().copied().collect());
                 let request = MarkedRequest { caller, came, timestamp, if_whole, awaited };
-                self.leadership.marked.insert(id, request);
+                self.leadership.repair.marked.insert(id, request);
                 for (peer, legs) in legs {
                     let message =
                         self.agreement_message(AgreementMessage::FindLegs(question(legs)));
@@ -89,11 +89,11 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn hear_of_legs(&mut self, peer: GroupId, id: u64, has_all: bool) {
-        let Some(request) = self.leadership.marked.get_mut(&id) else { return };
+        let Some(request) = self.leadership.repair.marked.get_mut(&id) else { return };
         if request.awaited.remove(&peer)
             && (!has_all || request.awaited.is_empty())
             && let Some(MarkedRequest { caller, timestamp, if_whole, .. }) =
-                self.leadership.marked.remove(&id)
+                self.leadership.repair.marked.remove(&id)
         {
             let answer = if has_all { if_whole } else { Answer::HalfApplied(timestamp) };
             self.answer(caller, timestamp, answer);
@@ -102,7 +102,7 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn expire_marked(&mut self) {
         let now = self.lane.turn.now;
-        self.leadership.marked.retain(|_, it| now - it.came < timing::REQUEST_DEADLINE);
+        self.leadership.repair.marked.retain(|_, it| now - it.came < timing::REQUEST_DEADLINE);
     }
 
     /// As a participant, once an entry has proved that we still lead.
@@ -130,7 +130,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Before the commit's own record, so that no log has that without these.
-    pub(super) fn log_late_posting(
+    pub(crate) fn log_late_posting(
         &mut self,
         prepare: PrepareNumber,
         timestamp: Timestamp,

@@ -1,7 +1,7 @@
 //! A transfer at its owner's leader, from its request until it has an attempt or an answer.
 //!
 //! An identity has one transfer under way at a time, and none once it has an outcome. What the
-//! wallets allow is ruled by [`escrow`](super::escrow), and an attempt is the coordinator's.
+//! wallets allow is ruled by [`escrow`](crate::leader::escrow), and an attempt is the coordinator's.
 
 use meridian_model::feed::BACKDATED_MAX;
 use meridian_model::{Few, GroupId, Identity, Invalid, Outcome, Reason, Transfer};
@@ -10,11 +10,11 @@ use meridian_protocol::wire::Answer;
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Span, Timestamp};
 
-use super::escrow::{EscrowVerdict, Waiter};
 use super::packed::{PackedTransfer, Subject};
 use super::pending::{FundsCheck, PendingTransfer, RIDING_LOSSES_MAX, TransferView, Unplanned};
 use super::{Leader, LookupError, RareAfterCommit};
 use crate::Context;
+use crate::leader::escrow::{EscrowVerdict, Waiter};
 use crate::ledger::Record;
 
 /// Further requests for an identity that is under way are told to come back.
@@ -24,14 +24,14 @@ const JOINERS_MAX: usize = 16;
 const LOSSES_MAX: u8 = 16;
 
 impl<B: Book> Leader<'_, B> {
-    pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
+    pub(crate) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
         if let Some(underway) = self.take_transfer(caller, stamp, None, transfer, true) {
             self.schedule_own(underway);
         }
     }
 
     /// This may be a late copy of a request that has since been rejected, under a later stamp.
-    pub(super) fn hasty_transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
+    pub(crate) fn hasty_transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
         let Context { turn, peers, order, .. } = &self.lane;
         let second_clock = if caller.front.node == turn.config.me.node {
             order.second_clock_for(turn, peers, transfer)
@@ -67,7 +67,7 @@ impl<B: Book> Leader<'_, B> {
     ) -> Option<Box<PendingTransfer>> {
         let (identity, is_hasty) = (transfer.identity, second_clock.is_some());
         let key = self.unpack_by_identity(&identity);
-        if let Some(underway) = self.leadership.transfers.get_mut(key) {
+        if let Some(underway) = self.leadership.coordinator.transfers.get_mut(key) {
             if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
                 return None;
             } else if is_hasty {
@@ -115,7 +115,7 @@ impl<B: Book> Leader<'_, B> {
             self.answer(caller, stamp, Answer::Again);
             return None;
         }
-        let since = self.leadership.seniority.since(identity, stamp);
+        let since = self.leadership.coordinator.seniority.since(identity, stamp);
         let planned;
         let (transfer, forbidden) = if transfer.operation.is_some() {
             let unplanned = |why| {
@@ -172,7 +172,7 @@ impl<B: Book> Leader<'_, B> {
                 }
                 let (transfer, postings) = (transfer.clone(), postings.clone());
                 let underway = PendingTransfer::new(key, Some(caller), stamp, transfer, postings);
-                let mut underway = self.leadership.spare_transfers.boxed(underway);
+                let mut underway = self.leadership.coordinator.spare_transfers.boxed(underway);
                 underway.since = since;
                 self.lane.turn.counters.ages_kept += u64::from(underway.since < stamp);
                 (underway.currency, underway.second_clock) = (currency, second_clock);
@@ -200,7 +200,7 @@ impl<B: Book> Leader<'_, B> {
     #[inline(always)]
     fn begin_packed(&mut self, caller: Caller, hash: u64, view: &TransferView) -> bool {
         let (TransferView { stamp, second_clock, .. }, sequence) =
-            (*view, self.leadership.next_sequence);
+            (*view, self.leadership.coordinator.next_sequence);
         let subject =
             |body| Subject::Packed(PackedTransfer { caller, stamp, second_clock, hash, body });
         let has_begun = view.transfer.operation.is_none()
@@ -215,7 +215,7 @@ impl<B: Book> Leader<'_, B> {
                 subject,
             );
         if has_begun {
-            self.leadership.transfers.insert_packed(hash, sequence);
+            self.leadership.coordinator.transfers.insert_packed(hash, sequence);
         }
         has_begun
     }
@@ -229,15 +229,16 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn retry_own(&mut self, identity: Identity) {
-        if self.rule_own(&self.leadership.transfers[&identity]) != EscrowVerdict::Wait {
+    pub(crate) fn retry_own(&mut self, identity: Identity) {
+        if self.rule_own(&self.leadership.coordinator.transfers[&identity]) != EscrowVerdict::Wait {
             let underway = self.unpark_own(identity);
             self.schedule_own(underway);
         }
     }
 
     fn unpark_own(&mut self, identity: Identity) -> Box<PendingTransfer> {
-        let mut underway = self.leadership.transfers.remove(&identity).expect("it was parked");
+        let mut underway =
+            self.leadership.coordinator.transfers.remove(&identity).expect("it was parked");
         let age = underway.claim_request().age;
         underway.since = self.inherited_age(&underway.postings, underway.since);
         self.leadership.escrow.unpark(&underway.postings, age, Waiter::Own(identity));
@@ -246,11 +247,11 @@ impl<B: Book> Leader<'_, B> {
 
     /// A wallet can be undecided for as long as another group is out of reach. What waits for it goes
     /// back to its front, which knows whether anyone still wants it.
-    pub(super) fn expire_parked(&mut self) {
-        if self.lane.turn.now < self.leadership.expire_at {
+    pub(crate) fn expire_parked(&mut self) {
+        if self.lane.turn.now < self.leadership.coordinator.expire_at {
             return;
         }
-        self.leadership.expire_at = self.lane.turn.now + timing::EXPIRY;
+        self.leadership.coordinator.expire_at = self.lane.turn.now + timing::EXPIRY;
         for waiter in
             self.leadership.escrow.parked_before(self.lane.turn.now - timing::REQUEST_DEADLINE)
         {
@@ -266,7 +267,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// With its joiners, which would wait for as long again if they started afresh here.
-    pub(super) fn send_back(&mut self, mut underway: Box<PendingTransfer>) {
+    pub(crate) fn send_back(&mut self, mut underway: Box<PendingTransfer>) {
         for (caller, stamp, _) in std::mem::take(&mut underway.joiners) {
             self.answer(caller, stamp, Answer::Again);
         }
@@ -290,7 +291,7 @@ impl<B: Book> Leader<'_, B> {
                     self.lane.turn.now + at_least,
                 ),
             }
-            return self.leadership.transfers.insert(underway);
+            return self.leadership.coordinator.transfers.insert(underway);
         }
         // It may have been waiting since before we began to await that group.
         if self.awaits_a_group_of(&underway.transfer) || !self.check_groups_of(&underway.transfer) {
@@ -338,6 +339,7 @@ impl<B: Book> Leader<'_, B> {
             EscrowVerdict::Decline(slot) if may_defer_decline => {
                 let debit = underway.postings.iter().find(|posting| posting.slot == slot);
                 self.leadership
+                    .coordinator
                     .deferred_declines
                     .push((identity, *debit.expect("the ruling names one")));
                 self.lane.turn.batching.decline_waits();
@@ -356,7 +358,7 @@ impl<B: Book> Leader<'_, B> {
                 self.reject(&underway, stamp, Invalid::Overflow { wallet });
             }
         }
-        self.leadership.transfers.insert(underway);
+        self.leadership.coordinator.transfers.insert(underway);
     }
 
     /// The answer waits until the log keeps a late copy of the request from taking effect. Until then the
@@ -385,11 +387,12 @@ impl<B: Book> Leader<'_, B> {
     /// The money for a payment may have come in the same batch, and be a hop behind it. A decline
     /// would wait for the lane's linger anyway, so until then its transfer hopes for that money.
     /// Returns whether any has come.
-    pub(super) fn review_deferred_declines(&mut self) -> bool {
+    pub(crate) fn review_deferred_declines(&mut self) -> bool {
         let (escrow, book, floor) =
             (&self.leadership.escrow, &self.ledger.book, self.leadership.floor);
         let met: Vec<_> = self
             .leadership
+            .coordinator
             .deferred_declines
             .extract_if(.., |it| !escrow.is_short(book, it.1, floor))
             .collect();
@@ -400,14 +403,18 @@ impl<B: Book> Leader<'_, B> {
 
     /// Returns whether it had any.
     pub fn flush_deferred_declines(&mut self) -> bool {
-        let deferred_declines = std::mem::take(&mut self.leadership.deferred_declines);
+        let deferred_declines = std::mem::take(&mut self.leadership.coordinator.deferred_declines);
         deferred_declines.iter().for_each(|&(identity, _)| self.end_deferral(identity));
         !deferred_declines.is_empty()
     }
 
     fn end_deferral(&mut self, identity: Identity) {
-        let underway =
-            self.leadership.transfers.remove(&identity).expect("it stays while it hopes");
+        let underway = self
+            .leadership
+            .coordinator
+            .transfers
+            .remove(&identity)
+            .expect("it stays while it hopes");
         self.schedule_own(underway);
     }
 
@@ -418,34 +425,35 @@ impl<B: Book> Leader<'_, B> {
         self.lane.turn.counters.steps_aside += 1;
         self.leadership
             .log_then(&Record::Close(underway.stamp), RareAfterCommit::BackedOff(identity));
-        self.leadership.transfers.insert(underway);
+        self.leadership.coordinator.transfers.insert(underway);
     }
 
     /// What it lost to lasts a few rounds, and under overload rounds are long. Trying again at once
     /// would then multiply the load on all its participants, which keeps the rounds long. So a
     /// transfer that is late already rests for half as long as it has been under way.
-    pub(super) fn backed_off(&mut self, identity: Identity) {
-        let stamp = self.leadership.transfers[&identity].stamp;
+    pub(crate) fn backed_off(&mut self, identity: Identity) {
+        let stamp = self.leadership.coordinator.transfers[&identity].stamp;
         let age = self.lane.order.clock.map_or(Span::ZERO, |own| own.earliest - stamp);
         if age <= self.lane.turn.profile.starving * 2 {
             return self.try_again(identity);
         }
         let rest = Span::from_nanos(age.as_nanos() / 2).min(timing::REST_MAX);
         self.lane.turn.counters.rests += 1;
-        self.leadership.resting.insert((self.lane.turn.now + rest, identity));
+        self.leadership.coordinator.resting.insert((self.lane.turn.now + rest, identity));
     }
 
-    pub(super) fn retry_after_backoff(&mut self) {
-        while let Some(&(until, identity)) = self.leadership.resting.first()
+    pub(crate) fn retry_after_backoff(&mut self) {
+        while let Some(&(until, identity)) = self.leadership.coordinator.resting.first()
             && until <= self.lane.turn.now
         {
-            self.leadership.resting.pop_first();
+            self.leadership.coordinator.resting.pop_first();
             self.try_again(identity);
         }
     }
 
     fn try_again(&mut self, identity: Identity) {
-        let mut underway = self.leadership.transfers.remove(&identity).expect("it stepped aside");
+        let mut underway =
+            self.leadership.coordinator.transfers.remove(&identity).expect("it stepped aside");
         underway.losses += 1;
         self.lane.turn.counters.rides_given_up += u64::from(underway.losses == RIDING_LOSSES_MAX);
         underway.since = self.inherited_age(&underway.postings, underway.since);
@@ -456,17 +464,22 @@ impl<B: Book> Leader<'_, B> {
         self.schedule_own(underway);
     }
 
-    pub(super) fn declined(&mut self, identity: Identity) {
+    pub(crate) fn declined(&mut self, identity: Identity) {
         // If not, the tenure is about to end, and the caller is sent to the next leader.
         let Ok(decided) = self.ledger.book.decision(identity) else { return };
         let outcome = decided.expect("it was just applied").outcome;
-        let underway =
-            self.leadership.transfers.remove(&identity).expect("it stays until it is decided");
+        let underway = self
+            .leadership
+            .coordinator
+            .transfers
+            .remove(&identity)
+            .expect("it stays until it is decided");
         self.reply(underway, outcome.timestamp, Answer::Outcome(outcome));
     }
 
-    pub(super) fn rejected(&mut self, identity: Identity, why: Invalid) {
-        let underway = self.leadership.transfers.remove(&identity).expect("it stays until then");
+    pub(crate) fn rejected(&mut self, identity: Identity, why: Invalid) {
+        let underway =
+            self.leadership.coordinator.transfers.remove(&identity).expect("it stays until then");
         let stamp = underway.stamp;
         self.reply(underway, stamp, Answer::Invalid(why));
     }
@@ -480,7 +493,7 @@ impl<B: Book> Leader<'_, B> {
         answer: Answer,
     ) {
         if matches!(answer, Answer::Again) {
-            self.leadership.seniority.keep(
+            self.leadership.coordinator.seniority.keep(
                 underway.transfer.identity,
                 underway.since,
                 self.lane.turn.now,
@@ -502,13 +515,13 @@ impl<B: Book> Leader<'_, B> {
             self.answer(caller, after, answer);
         }
         self.leadership.turns.wake(|| underway.transfer.original());
-        self.leadership.spare_transfers.give_back(underway);
+        self.leadership.coordinator.spare_transfers.give_back(underway);
         self.take_afresh(joiners, lacked_wallet);
     }
 
     /// For requests with one identity, which is not under way. If the last one `lacked_wallet`, these probably
     /// do too, and a check finds that out in fewer rounds than an attempt.
-    pub(super) fn take_afresh(
+    pub(crate) fn take_afresh(
         &mut self,
         requests: Vec<(Caller, Timestamp, Transfer)>,
         lacked_wallet: bool,

@@ -34,8 +34,8 @@ impl<B: Book> Leader<'_, B> {
     /// Afterwards, a transfer that is under way with this identity has a [`PendingTransfer`].
     #[inline]
     pub(super) fn unpack_by_identity(&mut self, key: impl ToKey) -> TransferKey {
-        let key = key.to_key(&self.leadership.transfers);
-        while let Some(sequence) = self.leadership.transfers.find_packed(key.hash) {
+        let key = key.to_key(&self.leadership.coordinator.transfers);
+        while let Some(sequence) = self.leadership.coordinator.transfers.find_packed(key.hash) {
             self.unpack(Serial { term: self.leadership.term, sequence });
         }
         key
@@ -44,7 +44,7 @@ impl<B: Book> Leader<'_, B> {
     /// The attempt must be open.
     #[inline(never)]
     pub(super) fn unpack(&mut self, serial: Serial) -> TransferKey {
-        let attempt = self.leadership.attempts.get_mut(serial).expect("it is open");
+        let attempt = self.leadership.coordinator.attempts.get_mut(serial).expect("it is open");
         let PackedTransfer { caller, stamp, second_clock, hash, body } = match attempt.subject {
             Subject::Packed(packed) => packed,
             Subject::Unpacked(key) => return key,
@@ -60,13 +60,16 @@ impl<B: Book> Leader<'_, B> {
         };
         self.ledger.passes_parity(is_intact);
         let currency = Some(self.ledger.book.account(postings[0].slot).terms.currency);
-        let key = transfer.identity.to_key(&self.leadership.transfers);
+        let key = transfer.identity.to_key(&self.leadership.coordinator.transfers);
         let mut underway = PendingTransfer::new(key, Some(caller), stamp, transfer, postings);
         (underway.currency, underway.second_clock) = (currency, second_clock);
         underway.may_defer_decline = false;
         attempt.subject = Subject::Unpacked(key);
-        self.leadership.transfers.remove_packed(hash, serial.sequence);
-        self.leadership.transfers.insert(self.leadership.spare_transfers.boxed(underway));
+        self.leadership.coordinator.transfers.remove_packed(hash, serial.sequence);
+        self.leadership
+            .coordinator
+            .transfers
+            .insert(self.leadership.coordinator.spare_transfers.boxed(underway));
         key
     }
 }

@@ -119,9 +119,10 @@ impl<B: Book> Leader<'_, B> {
         self.lane.turn.counters.vettings += 1;
         let identity = underway.transfer.identity;
         self.leadership
+            .coordinator
             .wallet_checks
             .insert(id, PendingWalletCheck { identity, began: self.lane.turn.now, groups });
-        self.leadership.transfers.insert(underway);
+        self.leadership.coordinator.transfers.insert(underway);
     }
 
     /// For a draw that is rejected after it got its plan. The original's leader takes a check for the end of its turn.
@@ -135,7 +136,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// As the leader of another group.
-    pub(super) fn wallet_check(&mut self, from: Endpoint, wallet_check: &WalletCheck) {
+    pub(crate) fn wallet_check(&mut self, from: Endpoint, wallet_check: &WalletCheck) {
         if let Some(draw) = wallet_check.plan.as_ref().and_then(|it| it.draw.as_ref())
             && let Some(original) = draw.original()
         {
@@ -160,7 +161,7 @@ impl<B: Book> Leader<'_, B> {
         self.lane.answer_wallet_check(wallet_check, from, self.ledger.group, finding);
     }
 
-    pub(super) fn deny(&mut self, to: Endpoint, wallet_check: &WalletCheck, why: Invalid) {
+    pub(crate) fn deny(&mut self, to: Endpoint, wallet_check: &WalletCheck, why: Invalid) {
         self.lane.answer_wallet_check(
             wallet_check,
             to,
@@ -169,14 +170,14 @@ impl<B: Book> Leader<'_, B> {
         );
     }
 
-    pub(super) fn wallets_checked(
+    pub(crate) fn wallets_checked(
         &mut self,
         id: u64,
         participant: GroupId,
         finding: WalletCheckResult,
     ) {
         let Some(PendingWalletCheck { identity, groups, .. }) =
-            self.leadership.wallet_checks.get_mut(&id)
+            self.leadership.coordinator.wallet_checks.get_mut(&id)
         else {
             return;
         };
@@ -188,7 +189,7 @@ impl<B: Book> Leader<'_, B> {
                     groups[at].send(
                         &mut self.lane,
                         (self.ledger.group, id),
-                        &self.leadership.transfers[&*identity],
+                        &self.leadership.coordinator.transfers[&*identity],
                     );
                 }
             }
@@ -199,8 +200,10 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn end_wallet_check(&mut self, id: u64, finding: WalletCheckResult) {
-        let identity = self.leadership.wallet_checks.remove(&id).expect("it ends once").identity;
-        let mut underway = self.leadership.transfers.remove(&identity).expect("it stays meanwhile");
+        let identity =
+            self.leadership.coordinator.wallet_checks.remove(&id).expect("it ends once").identity;
+        let mut underway =
+            self.leadership.coordinator.transfers.remove(&identity).expect("it stays meanwhile");
         let stamp = underway.stamp;
         match finding {
             WalletCheckResult::Valid if self.lane.order.clock.is_ok() && !self.is_full() => {
@@ -209,17 +212,17 @@ impl<B: Book> Leader<'_, B> {
             }
             WalletCheckResult::Invalid(why) => {
                 self.reject(&underway, stamp, why);
-                self.leadership.transfers.insert(underway);
+                self.leadership.coordinator.transfers.insert(underway);
             }
             _ => self.reply(underway, stamp, Answer::Again),
         }
     }
 
     /// One that waits for long goes back to its front, which knows whether anyone still wants it.
-    pub(super) fn sweep_wallet_checks(&mut self) {
+    pub(crate) fn sweep_wallet_checks(&mut self) {
         let (lane, mut expired) = (&mut self.lane, vec![]);
         for (&id, PendingWalletCheck { identity, began, groups }) in
-            &mut self.leadership.wallet_checks
+            &mut self.leadership.coordinator.wallet_checks
         {
             expired.extend((lane.turn.now - *began > timing::REQUEST_DEADLINE).then_some(id));
             for asked in groups {
@@ -231,7 +234,7 @@ impl<B: Book> Leader<'_, B> {
                     asked.send(
                         lane,
                         (self.ledger.group, id),
-                        &self.leadership.transfers[&*identity],
+                        &self.leadership.coordinator.transfers[&*identity],
                     );
                 }
             }

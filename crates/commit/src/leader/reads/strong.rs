@@ -21,8 +21,8 @@ use meridian_protocol::ports::{Book, Slot};
 use meridian_protocol::wire::{Answer, FrontRound, Query};
 use meridian_time::{Span, Timestamp};
 
+use super::blocked::Obstacle;
 use super::front_rounds::FrontRounds;
-use super::reads::Obstacle;
 use super::{Leader, Leadership};
 use crate::ledger::PrepareNumber;
 
@@ -137,7 +137,7 @@ impl Unconfirmed {
         front_round.inspect(|&it| self.of_fronts.await_until(round, it));
     }
 
-    pub(super) fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+    pub(crate) fn fronts(&self) -> impl Iterator<Item = Endpoint> {
         self.answers.values().flatten().map(|it| it.0.front)
     }
 }
@@ -146,7 +146,7 @@ impl Leadership {
     /// Whether a read at `at` waits for records that are yet to be proposed.
     pub(super) fn needs_batch_to_reach(&self, at: Timestamp) -> bool {
         let proposed = self.unapplied.back().map_or(Timestamp::ZERO, |it| it.2);
-        at > proposed.max(self.lease_asked) && !self.batch.is_empty()
+        at > proposed.max(self.reads.lease_asked) && !self.batch.is_empty()
     }
 }
 
@@ -155,7 +155,7 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn begin_strong_read(&self, at: &mut Timestamp, query: &Query) -> Confirmation {
         // We vote for what we have applied, and followers for what we have announced.
-        let voted = self.closed_after(self.leadership.announced_ahead);
+        let voted = self.closed_after(self.leadership.reads.announced_ahead);
         let (asked, mut awaited) = (*at, Some(voted));
         if let Query::Balances { wallets, .. } = query {
             awaited = None;
@@ -165,7 +165,7 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         Confirmation {
-            round: self.leadership.unconfirmed.begun + 1,
+            round: self.leadership.reads.unconfirmed.begun + 1,
             front_round: query.front_round(),
             has_moved_up: *at > asked,
             voted: awaited,
@@ -182,9 +182,10 @@ impl<B: Book> Leader<'_, B> {
     /// The stamp of the wallet's last open Prepare up to `voted` that may have committed without our knowing.
     #[inline]
     fn last_decided_elsewhere(&self, slot: Slot, voted: Timestamp) -> Option<Timestamp> {
-        let Leadership { escrow, remote_attempts, inherited_below, .. } = &*self.leadership;
-        let is_ours =
-            |prepare| prepare >= *inherited_below && remote_attempts.get(prepare).is_none();
+        let Leadership { escrow, participant, inherited_below, .. } = &*self.leadership;
+        let is_ours = |prepare| {
+            prepare >= *inherited_below && participant.remote_attempts.get(prepare).is_none()
+        };
         let mut claims = escrow.claims_up_to(slot, voted).rev().zip(0..);
         claims
             .find(|(it, count)| *count == CLAIMS_SEARCHED || !is_ours(it.prepare))
@@ -199,7 +200,7 @@ impl<B: Book> Leader<'_, B> {
         if posted <= at {
             at
         } else {
-            posted.min(self.leadership.overshoots.prepared_by(voted)).max(at)
+            posted.min(self.leadership.reads.overshoots.prepared_by(voted)).max(at)
         }
     }
 
@@ -222,11 +223,12 @@ impl<B: Book> Leader<'_, B> {
 
     /// The same for all the group's wallets.
     pub(super) fn newest_of_all(&mut self, voted: Timestamp) -> Result<Timestamp, Obstacle> {
-        let (state, first) = (&self.ledger.state, &mut self.leadership.unconfirmed.decided_below);
+        let (state, first) =
+            (&self.ledger.state, &mut self.leadership.reads.unconfirmed.decided_below);
         let undecided = state.prepared.iter_from(*first).find(|it| it.1.committed.is_none());
         *first = undecided.map_or(state.prepared.next_number(), |it| it.0);
         let is_decided = undecided.map_or(voted <= state.closed, |it| voted < it.1.stamp);
-        let newest = state.closed.max(self.leadership.overshoots.prepared_by(voted));
+        let newest = state.closed.max(self.leadership.reads.overshoots.prepared_by(voted));
         is_decided.then_some(newest).ok_or(Obstacle::Other)
     }
 
@@ -238,7 +240,8 @@ impl<B: Book> Leader<'_, B> {
         after: Timestamp,
         answer: Answer,
     ) {
-        let (most, unconfirmed) = (self.waiting_reads_max(), &mut self.leadership.unconfirmed);
+        let (most, unconfirmed) =
+            (self.waiting_reads_max(), &mut self.leadership.reads.unconfirmed);
         if round <= unconfirmed.confirmed {
             self.answer(caller, after, answer);
         } else if unconfirmed.len >= most {
@@ -249,12 +252,12 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn answer_confirmed(&mut self) {
-        while let Some(first) = self.leadership.unconfirmed.answers.first_entry()
-            && *first.key() <= self.leadership.unconfirmed.confirmed
+    pub(crate) fn answer_confirmed(&mut self) {
+        while let Some(first) = self.leadership.reads.unconfirmed.answers.first_entry()
+            && *first.key() <= self.leadership.reads.unconfirmed.confirmed
         {
             let answers = first.remove();
-            self.leadership.unconfirmed.len -= answers.len();
+            self.leadership.reads.unconfirmed.len -= answers.len();
             for (caller, after, answer) in answers {
                 self.answer(caller, after, answer);
             }

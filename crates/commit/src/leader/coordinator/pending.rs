@@ -13,8 +13,8 @@ use meridian_protocol::Caller;
 use meridian_protocol::ports::Serial;
 use meridian_time::{Span, Timestamp};
 
-use super::escrow::{Age, ClaimRequest};
-use super::hashing::IdentityHash;
+use crate::leader::escrow::{Age, ClaimRequest};
+use crate::leader::hashing::IdentityHash;
 use crate::ledger::{Posting, Record};
 use crate::parity;
 
@@ -73,7 +73,7 @@ impl<'a> TransferView<'a> {
 #[derive(Clone, Copy)]
 pub enum Unplanned {
     Invalid(Invalid),
-    /// It waits for its [turn](super::turns) on this original, and for at least so long unless its plan comes.
+    /// It waits for its [turn](crate::leader::turns) on this original, and for at least so long unless its plan comes.
     Waiting(Identity, Span),
 }
 
@@ -286,7 +286,7 @@ impl Transfers {
         self.table.iter().flat_map(|it| it.fronts())
     }
 
-    /// See [`shrink_after_burst`](super::tables::shrink_after_burst).
+    /// See [`shrink_after_burst`](crate::leader::tables::shrink_after_burst).
     pub fn shrink(&mut self, needed: usize) {
         self.table.shrink_to(4 * self.len().max(needed).max(16), |it| it.hash);
         self.packed.shrink_to(4 * self.len().max(needed).max(16), |it| it.0);

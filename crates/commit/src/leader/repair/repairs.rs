@@ -24,7 +24,7 @@ use super::{Leader, Leadership};
 use crate::ledger::{AgreementRecord, RepairRecord};
 
 const PAGE_ROWS: usize = 1_024;
-/// What a row takes of [`LISTING_PER_TICK`](super::LISTING_PER_TICK). So a lane reads four pages in a tick.
+/// What a row takes of [`LISTING_PER_TICK`](crate::leader::LISTING_PER_TICK). So a lane reads four pages in a tick.
 const ROW: usize = 64;
 const OVERRELEASED: &str = "an earlier release freed more than a hold reserved, so held money may have been \
                             spent: the runbook says how to check, under \"Repairs after an upgrade\"";
@@ -61,7 +61,7 @@ impl Leadership {
 
 impl<B: Book> Leader<'_, B> {
     /// Before the tenure's first Prepare.
-    pub(super) fn begin_repairs(&mut self) {
+    pub(crate) fn begin_repairs(&mut self) {
         if self.ledger.state.agreement.repairs.begun.is_none()
             && self.lane.turn.keeps(Safeguard::Aftermath)
         {
@@ -84,7 +84,7 @@ impl<B: Book> Leader<'_, B> {
     /// Returns how many rows it has read.
     fn scan_holds(&mut self) -> Option<usize> {
         let (state, book) = (&self.ledger.state, &self.ledger.book);
-        let (repairs, own) = (&state.agreement.repairs, &mut self.leadership.repairing);
+        let (repairs, own) = (&state.agreement.repairs, &mut self.leadership.repair.repairing);
         let first = repairs.unscanned.filter(|_| !own.has_scanned)?;
         // An earlier release's Prepare may yet take a hold below zero.
         state.prepared.iter().next().is_none_or(|it| !repairs.is_old(it.0)).then_some(())?;
@@ -114,7 +114,7 @@ impl<B: Book> Leader<'_, B> {
         let is_needed = self.ledger.state.agreement.repairs.must_search(wallet, transfer)
             && self.ledger.book.find(wallet).is_some()
             && self.lane.turn.keeps(Safeguard::Aftermath);
-        let wanted = &mut self.leadership.repairing.wanted;
+        let wanted = &mut self.leadership.repair.repairing.wanted;
         if is_needed && (wanted.len() < LISTED_MAX || wanted.contains_key(&wallet)) {
             let transfers = wanted.entry(wallet).or_default();
             transfers.extend((transfers.len() < LISTED_MAX).then_some(transfer));
@@ -125,7 +125,7 @@ impl<B: Book> Leader<'_, B> {
     /// One reading of a wallet's history serves all who have asked about it. Returns how many rows it has read.
     fn search_for_late_legs(&mut self) -> Option<usize> {
         let repairs = &self.ledger.state.agreement.repairs;
-        let own = &mut self.leadership.repairing;
+        let own = &mut self.leadership.repair.repairing;
         let (_, begun) = repairs.begun?;
         while own.search.is_none() {
             let (wallet, mut wanted) = own.wanted.pop_first()?;
@@ -136,7 +136,7 @@ impl<B: Book> Leader<'_, B> {
         }
         // A late posting makes the sums begin again above it.
         let until = self.lost_until().map_or(begun, |it| it.min(begun));
-        let (book, search) = (&self.ledger.book, self.leadership.repairing.search.as_mut()?);
+        let (book, search) = (&self.ledger.book, self.leadership.repair.repairing.search.as_mut()?);
         let page =
             book.statement(book.find(search.wallet)?, search.after, until, PAGE_ROWS).ok()?;
         let is_late =
@@ -147,7 +147,7 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.log_agreement(AgreementRecord::PostedLate(position));
         }
         if let Some(LateSearch { wallet, transfers, .. }) =
-            self.leadership.repairing.search.take_if(|_| page.len() < PAGE_ROWS)
+            self.leadership.repair.repairing.search.take_if(|_| page.len() < PAGE_ROWS)
         {
             let position = |(identity, timestamp)| Position { timestamp, identity };
             let transfers = transfers.into_iter().map(position).collect();
@@ -158,7 +158,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// At every tick. Reconciling comes first, and its next round ends the questions that are under way.
     pub(super) fn review_old_losses(&mut self) {
-        let (agreement, lists) = (&self.ledger.state.agreement, &self.leadership.lists);
+        let (agreement, lists) = (&self.ledger.state.agreement, &self.leadership.repair.lists);
         let may_ask = agreement.awaited.is_empty() && self.has_usable_sums();
         let Some(until) = self.lost_until().filter(|_| may_ask) else { return };
         let unasked =
@@ -166,7 +166,7 @@ impl<B: Book> Leader<'_, B> {
         let room = ASKING_MAX.saturating_sub(lists.shared.len());
         for (peer, after) in Vec::from_iter(unasked.take(room).map(|(&peer, &after)| (peer, after)))
         {
-            self.leadership.lists.reviewing.insert(peer);
+            self.leadership.repair.lists.reviewing.insert(peer);
             self.begin_shared_list(peer, after, Some(until));
         }
     }
@@ -193,7 +193,7 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn end_review(&mut self, peer: GroupId) {
         let (unreviewed, lists) =
-            (&self.ledger.state.agreement.repairs.unreviewed, &self.leadership.lists);
+            (&self.ledger.state.agreement.repairs.unreviewed, &self.leadership.repair.lists);
         if lists.shared.is_empty() && unreviewed.keys().all(|it| lists.reviewing.contains(it)) {
             self.lane.turn.note(self.ledger.group, self.leadership.term, REVIEWED);
         }
@@ -201,7 +201,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Whether the review may yet find a lost draw on an original with this timestamp.
-    pub(super) fn may_lack_old_draws(&self, original: Timestamp) -> bool {
+    pub(crate) fn may_lack_old_draws(&self, original: Timestamp) -> bool {
         let repairs = &self.ledger.state.agreement.repairs;
         let is_due = match repairs.begun {
             Some((_, begun)) => original <= begun && !repairs.unreviewed.is_empty(),

@@ -1,0 +1,136 @@
+//! What the coordinator and the participant both do with [`escrow`](super::escrow): rule, claim, wait, post and release.
+
+use meridian_protocol::ports::{Book, Slot};
+use meridian_time::{Span, Timestamp};
+
+use super::escrow::{ClaimRequest, Claimant, EscrowVerdict, Horizon, Place, Waiter};
+use super::{Leader, Leadership};
+use crate::ledger::{Posting, PrepareNumber, Record};
+
+impl<B: Book> Leader<'_, B> {
+    pub(super) fn serve_queue(&mut self, slot: Slot) {
+        let time = self.lane.order.clock.map_or(Timestamp::ZERO, |own| own.earliest);
+        // Serving the queue posts nothing. Should a hold expire meanwhile, the rulings notice.
+        let wallet = crate::money::wallet_of(&self.ledger.book, slot, self.leadership.floor);
+        self.leadership.escrow.review(
+            wallet,
+            slot,
+            (self.lane.turn.now, time),
+            &mut self.lane.turn.counters,
+        );
+        let overriding = self.leadership.escrow.overriding_waiters(slot);
+        overriding.into_iter().for_each(|waiter| self.retry(waiter));
+        let (horizon, mut after) = (self.horizon(), None);
+        while let Some(turn) = self.leadership.escrow.next_affordable(wallet, slot, horizon, after)
+        {
+            self.retry(turn.1);
+            after = Some(turn);
+        }
+        let short = self.leadership.escrow.survey(wallet, slot, self.leadership.floor, horizon);
+        short.into_iter().for_each(|waiter| self.retry(waiter));
+        let mut tried = None;
+        while let Some(first) =
+            self.leadership.escrow.first_waiter(slot).filter(|&it| Some(it) != tried)
+        {
+            self.retry(first);
+            tried = Some(first);
+        }
+        let overtaken = self.leadership.escrow.overtaken_remote_attempts(slot);
+        overtaken.into_iter().for_each(|attempt| self.evict_remote(attempt));
+    }
+
+    fn retry(&mut self, waiter: Waiter) {
+        match waiter {
+            Waiter::Own(identity) => self.retry_own(identity),
+            Waiter::RemoteAttempt(attempt) => self.retry_remote(attempt),
+        }
+    }
+
+    /// Acts on a commit at once. Its record goes ahead of whatever is claimed because of it.
+    pub(super) fn post(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
+        self.ledger.post(prepare, timestamp);
+        self.log_posted(prepare, timestamp);
+    }
+
+    #[inline]
+    pub(super) fn log_posted(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
+        if let Some(prepared) = self.ledger.state.prepared.get(prepare) {
+            self.leadership.reads.overshoots.add(prepared.stamp, timestamp);
+        }
+        self.leadership.log_commit(prepare, timestamp);
+    }
+
+    /// Frees the claims of a Prepare that the ledger still has.
+    #[inline(always)]
+    pub(super) fn release(
+        &mut self,
+        prepare: PrepareNumber,
+        place: Place,
+        committed: Option<Timestamp>,
+    ) {
+        let prepared = self.ledger.prepared(prepare);
+        let Leadership { escrow, reads, .. } = &mut *self.leadership;
+        prepared.body.for_each_posting(|posting| {
+            escrow.release(&[posting], prepared.stamp, place, committed);
+            reads.blocked.mark_wallet_dirty(posting.slot);
+        });
+        reads.are_dirty = true;
+    }
+
+    #[inline]
+    pub(super) fn rule(&self, claim_request: ClaimRequest) -> EscrowVerdict {
+        let at = self.leadership.stamp_above_floor(claim_request.stamp);
+        self.leadership.escrow.rule(&self.ledger.book, claim_request, at, || self.horizon())
+    }
+
+    pub(super) fn horizon(&self) -> Horizon {
+        let starving = self.lane.turn.profile.starving;
+        let round = Span::from_nanos(starving.as_nanos() / 3);
+        let overdue = self.lane.order.clock.map_or(Timestamp::MAX, |own| own.latest - round);
+        Horizon {
+            lately: self.leadership.floor - starving * 2,
+            overdue: overdue.max(self.leadership.escrow.rung),
+        }
+    }
+
+    /// For a Begin or a Prepare just put in the batch.
+    #[inline]
+    pub(super) fn claim(
+        &mut self,
+        postings: &[Posting],
+        by: &mut Claimant,
+        ruling: EscrowVerdict,
+    ) -> Place {
+        if ruling == EscrowVerdict::Ride {
+            self.lane.turn.counters.rides += 1;
+            let (credits, depth) =
+                self.leadership.escrow.draw(&self.ledger.book, postings, by.stamp);
+            by.depth = by.depth.max(depth);
+            self.leadership.attach(&Record::Ride { rider: by.prepare, credits });
+        }
+        self.leadership.escrow.claim(postings, *by)
+    }
+
+    pub(super) fn inherited_age(&mut self, postings: &[Posting], since: Timestamp) -> Timestamp {
+        let inherited = self.leadership.escrow.inherited_age(postings, since);
+        self.lane.turn.counters.ages_inherited += u64::from(inherited < since);
+        inherited
+    }
+
+    pub(super) fn ride_ended(&mut self, rider: PrepareNumber) {
+        match self.ledger.state.prepared.get(rider).map(|prepared| prepared.attempt) {
+            Some(attempt) if attempt.owner == self.group() => self.conclude(attempt.serial),
+            Some(_) => self.give_vote(rider),
+            None => {}
+        }
+    }
+
+    pub(super) fn park(&mut self, claim_request: ClaimRequest, waiter: Waiter) {
+        self.leadership.escrow.park(
+            claim_request,
+            waiter,
+            self.lane.turn.now,
+            self.leadership.floor,
+        );
+    }
+}

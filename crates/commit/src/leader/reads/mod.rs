@@ -1,0 +1,40 @@
+//! The leader as a server of reads: under its [lease](blocked), and [confirmed by a majority](strong).
+
+mod blocked;
+mod front_rounds;
+mod strong;
+
+use meridian_time::Timestamp;
+
+use super::{Leader, Leadership, RareAfterCommit};
+use blocked::{BlockedReads, Served};
+use strong::{Overshoots, Unconfirmed};
+
+pub struct Reads {
+    /// The end of the newest lease that this tenure has committed, and of the newest proposed.
+    pub(super) lease_end: Timestamp,
+    lease_asked: Timestamp,
+    pub(super) blocked: BlockedReads,
+    /// Something has happened that a blocked read may have been waiting for.
+    pub(super) are_dirty: bool,
+    served: Served,
+    pub(super) overshoots: Overshoots,
+    pub unconfirmed: Unconfirmed,
+    /// A follower may know so many of the entries that we have yet to apply to be committed.
+    pub announced_ahead: usize,
+}
+
+impl Reads {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            lease_end: Timestamp::ZERO,
+            lease_asked: Timestamp::ZERO,
+            blocked: BlockedReads::new(seed),
+            are_dirty: false,
+            served: Served::default(),
+            overshoots: Overshoots::default(),
+            unconfirmed: Unconfirmed::default(),
+            announced_ahead: 0,
+        }
+    }
+}
