@@ -39,6 +39,22 @@ A group cannot tell a loss of format 26 from one of 27, so it reviews both. Draw
 
 In another run 0.4.0 was killed under `cards`, one node 12 s before the others. After the migration the groups inherited 270 attempts, an audit of the past gave the same fingerprint, and the replicas' digests agreed 877 times and none was quarantined.
 
+## A disk that returned
+Earlier releases did not record [which history had answered](bugs/captures-lost-in-turn.md#a-disk-that-returns). So a written-off disk could bring back a leg after its owner had looked for it, and a resend paid twice, also after the upgrade.
+Only a peer that has had a loss can have such a disk, and all that it brought back is below the time at which that peer's sums last began again.
+So an owner with an old loss asks each peer once more, which is *relisting*. A peer with no loss answers at once. Any other lists its postings up to that time, and then its notes. The review already reads its journal.
+Until a peer has answered, the owner starts no transfer with a leg there, and denies no identity.
+
+| option | why not |
+|---|---|
+| Reconcile in full with each peer that has had a loss | A write-off usually hits many groups. All would be read-only after the upgrade, while they read their whole journals since then. |
+| Notice the peer's losses in the review's answers | A resend could pay before the first answer, and the review takes 64 peers at a time. |
+| Let the participant look for the identity in each Prepare | It would read a wallet's history for every transfer, for ever. |
+
+The first design ended with the last page of postings. The model refuses that (`OLD_RELEASE LAST_PAGE_IS_FIRST`): one answer can come from a history that has since been written off. The question for the notes is the second one.
+By reading, we also found that a resent draw which waits in the queue for its plan would hold up the page that names it, for as long as it is resent. No draw queues for a remote plan while a page is held up.
+A resend that an earlier release has paid twice stays so, and `audit --transfers` names it.
+
 ## What cannot be repaired
 A refund that 0.3.0 lost from both its owner's group and its original's has left plain postings, which name no original.
 Take two payments of 100 between the same wallets. In one run the first is refunded, and in the other the second, under the same id. After the write-off every disk is the same in both.

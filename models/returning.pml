@@ -7,6 +7,9 @@
  * An answer can arrive after its history has been written off. The operator may resume the payee's group while it
  * waits. The caller sends the transfer again at any time.
  *
+ * With OLD_RELEASE, all that may first happen under a release that records nothing. After the upgrade the owner
+ * relists: a payee with no loss answers once, and any other twice.
+ *
  * Checked: the payee's group never prepares the transfer while it has its leg.
  */
 
@@ -23,6 +26,18 @@ byte known;
 bool old_marked, old_lists = true;
 byte old_known;
 
+#ifdef OLD_RELEASE
+bool is_old = true;
+#else
+#define is_old false
+#endif
+/* The payee may answer before its first write-off, which takes the leg. */
+#ifdef NO_LOSS_YET
+#define FIRST has_leg = true; losses = 0; last_loss = 0
+#else
+#define FIRST skip
+#endif
+
 inline compare(theirs) {
     if
     :: known != 0 && (theirs & known) == 0 -> known = 0; awaits_payee = true; lists_from_first = true; is_answering = false; parted = true
@@ -32,6 +47,7 @@ inline compare(theirs) {
 
 active proctype groups() {
     bool parted;
+    atomic { FIRST };
 end:
     do
     :: atomic { awaits_payee && !is_answering ->
@@ -50,7 +66,8 @@ end:
 #else
             awaits_payee = false; lists_from_first = false;
 #endif
-            known = answer_last
+            known = (is_old -> 0 : answer_last);
+            if :: is_old -> awaits_payee = false; lists_from_first = false :: else fi
         fi;
         is_answering = false; parted = false }
     /* The owner answers the payee's last question once its attempts have ended. */
@@ -68,16 +85,24 @@ end:
         fi;
         parted = false }
     :: atomic { last_loss < 4 ->
-        last_loss = last_loss * 2; awaits_owner = true; is_resumed = false;
+        last_loss = (last_loss -> last_loss * 2 : 1); awaits_owner = true; is_resumed = false;
         if
-        :: losses = losses | last_loss
+        :: losses = losses | last_loss; has_leg = has_leg && last_loss != 1
         :: losses = last_loss; has_leg = true
         fi }
     :: atomic { awaits_owner -> is_resumed = true }
     :: atomic { old_marked = is_marked; old_lists = lists_from_first; old_known = known }
     :: atomic { !has_gone_back -> has_gone_back = true;
         is_marked = old_marked; lists_from_first = old_lists; known = old_known; is_attempting = false; is_answering = false; awaits_payee = true }
-    :: atomic { !awaits_payee && !is_marked -> is_attempting = true }
+#ifdef OLD_RELEASE
+    /* The upgrade restarts every leader. Its record is in every state that the owner goes back to, or is logged again. */
+    :: atomic { is_old -> is_old = false; is_answering = false;
+#ifndef NO_RELISTING
+        awaits_payee = true; lists_from_first = true; old_lists = true
+#endif
+        }
+#endif
+    :: atomic { !is_old && !awaits_payee && !is_marked -> is_attempting = true }
     :: atomic { is_attempting -> is_attempting = false }
 #ifdef RESUMED_GROUP_PREPARES
     :: atomic { is_attempting && (!awaits_owner || is_resumed) -> assert(!has_leg) }

@@ -35,9 +35,9 @@ The peer shows its list as it asks what it has lost itself. It prepares nothing 
 The test is `a_written_off_disk_that_brings_back_a_leg_which_its_owner_has_lost_gets_no_second`. The search at first had to excuse a draw that was ever lost whole. It no longer does, and seeds 1 to 119 pass.
 **The cost** is 12 bytes of a written-off group's checkpoints for each peer that has had a loss too. When such a disk does return, those groups are read-only until its group has listed all since their first loss.
 
+A disk that returned before 0.5.0 left no such record. [Relisting](../repairs-of-old-data.md#a-disk-that-returned) finds what it brought back.
+
 ## What is left
-- A disk that returned before the upgrade is not noticed, since earlier releases did not record who had answered. `audit --transfers` names what it brought back.
-  The test is `known_bug_a_disk_that_returned_under_an_old_release_lets_a_resend_pay_twice`.
 - Earlier releases made no such notes. So a hold whose group lost a capture under them is still open to a second write-off, until it expires. So is the rest that their void of it left.
   The test is `known_bug_a_capture_that_an_old_release_lost_does_not_count_after_a_second_write_off`. A repair would have to compare the two counts of each open hold, after the review of every peer.
 - A restore forgets a draw that two write-offs took from all its groups in turn. That had been seen once, and an aimed scene repeats it on real processes. The original's group still counts the draw, but a backup finds draws by their postings, and there is none.

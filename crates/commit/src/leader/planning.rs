@@ -111,7 +111,7 @@ impl<B: Book> Leader<'_, B> {
         let may_be_half_applied = match &planned {
             Ok(planned) => self.awaits_a_group_of(&planned.transfer),
             // Without a plan, there is no telling where an earlier try had its legs.
-            Err(_) => !self.ledger.state.agreement.awaited.is_empty(),
+            Err(_) => self.awaits_a_list(),
         };
         if may_be_half_applied {
             return Err(LookupError::NotYet);
@@ -162,6 +162,7 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn may_queue_for(&self, original: Identity, stamp: Timestamp) -> bool {
         self.keeps(original)
             || self.ledger.state.agreement.awaited.is_empty()
+                && !self.is_a_list_held_up()
                 && self
                     .lane
                     .order

@@ -222,8 +222,9 @@ impl Agreement {
     }
 
     /// A round that is cut short by another leaves its earlier times in place.
-    fn await_peers(&mut self, peers: impl IntoIterator<Item = (GroupId, Timestamp)>) {
+    pub(super) fn await_peers(&mut self, peers: impl IntoIterator<Item = (GroupId, Timestamp)>) {
         for (peer, after) in peers {
+            let after = self.repairs.unrelisted.remove(&peer).map_or(after, |it| it.min(after));
             self.awaited.entry(peer).and_modify(|it| *it = after.min(*it)).or_insert(after);
         }
         self.round += 1;
@@ -312,6 +313,7 @@ impl<B: Book> Ledger<B> {
             }
             AgreementRecord::Reconciled { peer, round } if round == agreement.round => {
                 agreement.awaited.remove(&peer);
+                agreement.repairs.unrelisted.remove(&peer);
             }
             AgreementRecord::Waived => agreement.is_waived = true,
             AgreementRecord::LostDraws(draws) => {

@@ -34,6 +34,8 @@ pub struct Repairs {
     pub unscanned: Option<TallyKey>,
     /// The peers that have yet to list their transfers from around our old losses, each with the time to list from.
     pub unreviewed: BTreeMap<GroupId, Timestamp>,
+    /// The same for what a written-off disk of theirs may have brought back. None of them is `awaited` too.
+    pub unrelisted: BTreeMap<GroupId, Timestamp>,
     searched: BTreeSet<(WalletId, Position)>,
 }
 
@@ -59,6 +61,11 @@ impl Repairs {
 }
 
 impl Agreement {
+    /// Where the earliest loss that repairs concern begins. A restore gives its own no term, and audits everything.
+    pub fn first_loss(&self) -> Option<Timestamp> {
+        self.losses.iter().filter(|it| it.term > 0).map(|it| it.after).min()
+    }
+
     /// Of those that expire from `horizon` on. No later release takes one there.
     pub(super) fn may_have_hold_below_zero(&self, horizon: Timestamp) -> bool {
         self.repairs.begun.is_none()
@@ -79,18 +86,20 @@ pub(super) fn old_draws(transfer: &Transfer) -> impl Iterator<Item = Draw> {
 
 impl<B: Book> Ledger<B> {
     pub(super) fn apply_repair(&mut self, record: RepairRecord) {
-        let Agreement { repairs, losses, .. } = &mut self.state.agreement;
+        let first_loss = self.state.agreement.first_loss();
+        let Agreement { repairs, awaited, .. } = &mut self.state.agreement;
         match record {
             RepairRecord::Begun if repairs.begun.is_some() => {}
             RepairRecord::Begun => {
                 repairs.begun = Some((self.state.prepared.next_number(), self.state.closed));
                 let first = TallyRange::all_holds().keys.start;
                 repairs.unscanned = (self.book.wallets() > 0).then_some(first);
-                // A restore gives its loss no term, and has audited every transfer.
-                if let Some(after) = losses.iter().filter(|it| it.term > 0).map(|it| it.after).min()
-                {
+                if let Some(after) = first_loss {
                     let peers = (0..self.sharding.groups).filter(|&peer| peer != self.group);
                     repairs.unreviewed = peers.map(|peer| (peer, after)).collect();
+                    repairs.unrelisted = repairs.unreviewed.clone();
+                    let awaited = awaited.clone();
+                    self.state.agreement.await_peers(awaited);
                 }
             }
             RepairRecord::HoldsScanned { next } => repairs.unscanned = repairs.unscanned.and(next),

@@ -89,6 +89,8 @@ pub struct Listing {
     pub round: u64,
     /// Only postings above this are wanted.
     pub after: Timestamp,
+    /// Only postings from before the lister's own last loss are wanted: those that a disk may have brought back.
+    pub is_relisting: bool,
     pub cursor: Cursor,
 }
 

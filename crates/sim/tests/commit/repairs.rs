@@ -1,7 +1,9 @@
 //! Groups that write their logs as release 0.3.0 did are written off, and then restart as this release.
 
 use meridian_model::*;
-use meridian_sim::{Fault, Loss, Options, Safeguard, Shape, Violation, Weather, play_the_operator};
+use meridian_sim::{
+    CallId, Fault, Loss, Options, Safeguard, Shape, Violation, Weather, play_the_operator,
+};
 
 use crate::operations::{capture, hold, pay, refund};
 use crate::shop::{PAYERS, SHOPS, Shop};
@@ -376,26 +378,63 @@ fn known_bug_a_capture_that_an_old_release_lost_does_not_count_after_a_second_wr
     assert!(reason.is_some(), "the captures exceed their hold");
 }
 
-/// The review looks for legs that a group has lost, and not for those that its peers have gained.
-#[test]
-#[should_panic(expected = "the payee is paid twice")]
-fn known_bug_a_disk_that_returned_under_an_old_release_lets_a_resend_pay_twice() {
-    let mut story = old_story(1).unwrap();
-    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+/// One write-off takes a payment from both its groups. Then a disk with the payee's leg is the survivor of another.
+fn lose_and_bring_back(story: &mut Story, legs: &[(WalletId, i64)]) -> Result<CallId, Violation> {
     let ([a1, a2, a3], [b1, b2, b3]) = (story.nodes(0), story.nodes(1));
-    story.wait(SECOND).unwrap();
+    story.wait(SECOND)?;
     story.stop(&[a3, b3]);
-    let payment = story.send(&[(alice, -9), (bob, 9)]);
+    let payment = story.send(legs);
     assert_eq!(story.verdict(payment), Verdict::Confirmed);
-    story.wait(SECOND).unwrap();
+    story.wait(SECOND)?;
     story.world.inject(Fault::BackUp { node: b1 });
     story.stop(&[a1, a2, b1, b2]);
-    story.write_off(&[a1, a2, b1, b2]).unwrap();
+    story.write_off(&[a1, a2, b1, b2])?;
     story.stop(&[b1, b2, b3]);
     story.world.inject(Fault::Start { node: b1, loss: Loss::SinceBackup });
-    story.write_off(&[b2, b3]).unwrap();
+    story.write_off(&[b2, b3])?;
+    Ok(payment)
+}
 
-    upgrade(&mut story).unwrap();
+#[test]
+fn a_disk_that_returned_under_an_old_release_lets_no_resend_pay_twice() -> Ending {
+    for (seed, delay) in (1..).zip([SECOND * 15, SECOND, MOMENT * 20, MOMENT * 5, MOMENT]) {
+        let mut story = old_story(seed)?;
+        let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+        let payment = lose_and_bring_back(&mut story, &[(alice, -9), (bob, 9)])?;
+        restart(&mut story)?;
+        story.wait(delay)?;
+        story.repeat(payment);
+        assert_eq!(story.balances(&[bob]), [9], "the payee is paid twice");
+        upgrade(&mut story)?;
+        assert_eq!(story.repeat(payment), story.half_applied(payment));
+        assert!(story.pays(&[(alice, -1), (bob, 1)]));
+    }
+    Ok(())
+}
+
+#[test]
+fn only_transfers_with_a_leg_there_wait_for_a_group_to_list_what_it_brought_back() -> Ending {
+    let mut story = old_story(1)?;
+    let ([alice], [bob], [carol]) = (story.open(0, [100]), story.open(1, [0]), story.open(2, [0]));
+    let payment = lose_and_bring_back(&mut story, &[(alice, -9), (bob, 9)])?;
+    story.wait(SECOND)?;
+    let payees = story.nodes(1);
+    story.stop(&payees);
+    story.world.put_safeguard_back();
+    for node in story.nodes(0) {
+        story.world.inject(Fault::Kill { node, loss: Loss::Unsynced, length: SECOND });
+        story.wait(SECOND * 10)?;
+    }
+    assert!(story.pays(&[(alice, -1), (carol, 1)]));
+    assert!(
+        matches!(story.look_up(payment), Reply::Failed(_)),
+        "it denies a transfer that was posted"
+    );
+    story.start_all(&[]);
+    await_leaders(&mut story)?;
     story.repeat(payment);
+    story.wait(SECOND * 15)?;
+    assert_eq!(story.repeat(payment), story.half_applied(payment));
     assert_eq!(story.balances(&[bob]), [9], "the payee is paid twice");
+    Ok(())
 }

@@ -35,14 +35,23 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn list(&mut self, to: Endpoint, peer: GroupId, asked: Listing) {
+        let is_wanted = asked.after < self.wanted_until(&asked);
         // A late commit from the lost leader may yet post it. The peer asks again.
-        if self.ledger.state.prepared.iter().any(|(_, it)| it.attempt.owner == peer) {
+        if is_wanted && self.ledger.state.prepared.iter().any(|(_, it)| it.attempt.owner == peer) {
             return;
         }
-        if self.ledger.state.agreement.may_have_posted(peer, asked.after) {
+        if is_wanted && self.ledger.state.agreement.may_have_posted(peer, asked.after) {
             self.leadership.repair.listings.insert(peer, (to, asked));
         } else {
             self.send_page(peer, (to, asked, vec![]), None);
+        }
+    }
+
+    /// What a disk has brought back, and what was posted late, is below the time at which our sums last began again.
+    fn wanted_until(&self, asked: &Listing) -> Timestamp {
+        match asked.is_relisting {
+            true => self.lost_until().unwrap_or(Timestamp::ZERO),
+            false => Timestamp::MAX,
         }
     }
 
@@ -78,6 +87,7 @@ impl<B: Book> Leader<'_, B> {
     ) -> Result<Option<Cursor>, Unreadable> {
         let (book, mut longest) = (&self.ledger.book, 0);
         let after = pages.values().map(|it| it.1.after).min().unwrap_or(Timestamp::MAX);
+        let until = pages.values().map(|it| self.wanted_until(&it.1)).max().unwrap_or(after);
         while let (slot, read) = cursor
             && slot < book.wallets()
         {
@@ -90,8 +100,9 @@ impl<B: Book> Leader<'_, B> {
                 continue;
             }
             let from = read.map_or(Position::end_of(after), |it| it.max(Position::end_of(after)));
-            let positions = book.positions(slot, from, ROWS_AT_ONCE)?;
+            let mut positions = book.positions(slot, from, ROWS_AT_ONCE)?;
             *budget = budget.saturating_sub(CHANGED_WALLET + POSTING * positions.len());
+            positions.retain(|it| it.timestamp <= until);
             if let Some(&last) = positions.get(ROWS_AT_ONCE - 1) {
                 cursor = (slot, Some(last));
             }

@@ -39,11 +39,11 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn begin_shared_list(
         &mut self,
         peer: GroupId,
-        after: Timestamp,
+        (after, cursor): (Timestamp, SharedCursor),
         review_until: Option<Timestamp>,
     ) {
         let (term, round) = (self.leadership.term, self.ledger.state.agreement.round);
-        let asked = SharedListing { term, round, after, cursor: SharedCursor::Start };
+        let asked = SharedListing { term, round, after, cursor };
         self.ask_for_shared(peer, SharedQuestion { asked, lost: vec![], sent: None, review_until });
     }
 

@@ -14,7 +14,7 @@ use meridian_links::Sent;
 use meridian_model::{GroupId, Identity, Position, Transfer};
 use meridian_protocol::ports::{Book, Safeguard};
 use meridian_protocol::terms::may_have_lost_entries;
-use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing};
+use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing, SharedCursor};
 
 use super::agreement::PATIENCE;
 use super::lost_legs::SharedQuestions;
@@ -34,6 +34,8 @@ pub struct Lists {
     pub shared: SharedQuestions,
     /// The peers that this tenure has begun to [review](super::repairs), in this round.
     pub reviewing: BTreeSet<GroupId>,
+    /// The peers whose last page had an identity that is under way here.
+    held_up: BTreeSet<GroupId>,
     pages: BTreeMap<GroupId, Option<(Listing, Option<Sent>)>>,
 }
 
@@ -79,13 +81,26 @@ impl<B: Book> Leader<'_, B> {
     pub(crate) fn awaits_a_group_of(&self, transfer: &Transfer) -> bool {
         let (awaited, sharding) = (&self.ledger.state.agreement.awaited, self.ledger.sharding);
         let mut groups = transfer.legs.iter().map(|leg| sharding.group_of(leg.wallet));
-        !awaited.is_empty() && groups.any(|it| awaited.contains_key(&it))
+        self.awaits_a_list() && groups.any(|it| awaited.contains_key(&it) || self.must_relist(it))
+    }
+
+    /// Whether some group may yet list a transfer of ours that we have lost.
+    #[inline]
+    pub(crate) fn awaits_a_list(&self) -> bool {
+        let agreement = &self.ledger.state.agreement;
+        !agreement.awaited.is_empty()
+            || !agreement.repairs.unrelisted.is_empty()
+            || self.has_yet_to_begin_relisting()
+    }
+
+    pub(crate) fn is_a_list_held_up(&self) -> bool {
+        !self.leadership.repair.lists.held_up.is_empty()
     }
 
     /// For a lookup that has found no outcome: the answer, unless "nothing" is sure to be true.
     pub(crate) fn uncertain_lookup_answer(&self, identity: Identity) -> Option<Answer> {
         let agreement = &self.ledger.state.agreement;
-        let may_be_lost = self.is_read_only() || !agreement.awaited.is_empty();
+        let may_be_lost = self.is_read_only() || self.awaits_a_list();
         let known = agreement.half_applied.get(&identity).map(|&at| Answer::HalfApplied(at));
         known.or(may_be_lost.then_some(Answer::Again))
     }
@@ -97,13 +112,15 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.repair.lists = Lists { round, ..Lists::default() };
         }
         let mut pages = std::mem::take(&mut self.leadership.repair.lists.pages);
-        pages.retain(|peer, _| agreement.awaited.contains_key(peer));
+        let (awaited, unrelisted) = (&agreement.awaited, &agreement.repairs.unrelisted);
+        pages.retain(|peer, _| awaited.contains_key(peer) || unrelisted.contains_key(peer));
         // A group with no leader takes up no place.
         let asking =
             pages.keys().filter(|&&peer| self.lane.peers.routes.leader(peer).is_some()).count();
-        let unasked = agreement.awaited.iter().filter(|it| !pages.contains_key(it.0));
+        let unasked = awaited.iter().chain(unrelisted).filter(|it| !pages.contains_key(it.0));
         let first_page = |(&peer, &after)| {
-            (peer, Some((Listing { term, round, after, cursor: (0, None) }, None)))
+            let is_relisting = unrelisted.contains_key(&peer);
+            (peer, Some((Listing { term, round, after, is_relisting, cursor: (0, None) }, None)))
         };
         let more: Vec<_> =
             unasked.take(ASKING_MAX.saturating_sub(asking)).map(first_page).collect();
@@ -137,15 +154,17 @@ impl<B: Book> Leader<'_, B> {
         found: &[Position],
         next: Option<Cursor>,
     ) {
-        let is_awaited = matches!(self.leadership.repair.lists.pages.get(&peer), Some(Some(it)) if it.0 == asked);
-        // An attempt that we have inherited may yet give it an outcome. We ask again.
-        if !is_awaited
-            || found
-                .iter()
-                .any(|it| self.leadership.coordinator.transfers.contains_key(&it.identity))
-        {
+        let is_awaited = matches!(self.leadership.repair.lists.pages.get(&peer), Some(Some(it)) if it.0 == asked)
+            && asked.round == self.ledger.state.agreement.round;
+        if !is_awaited {
             return;
         }
+        // An attempt that we have inherited may yet give it an outcome. We ask again.
+        if found.iter().any(|it| self.leadership.coordinator.transfers.contains_key(&it.identity)) {
+            self.leadership.repair.lists.held_up.insert(peer);
+            return;
+        }
+        self.leadership.repair.lists.held_up.remove(&peer);
         let mut lost = vec![];
         for &position in found {
             let Ok(decision) = self.ledger.book.decision(position.identity) else { return };
@@ -164,8 +183,10 @@ impl<B: Book> Leader<'_, B> {
         }
         let page = next.map(|cursor| Listing { cursor, ..asked });
         let page = page.map(|listing| (listing, self.ask_for_page(peer, listing)));
-        if page.is_none() && self.lane.turn.keeps(Safeguard::Aftermath) {
-            self.begin_shared_list(peer, asked.after, None);
+        if page.is_none() && asked.is_relisting {
+            self.go_on_relisting(peer, asked);
+        } else if page.is_none() && self.lane.turn.keeps(Safeguard::Aftermath) {
+            self.begin_shared_list(peer, (asked.after, SharedCursor::Start), None);
         } else if page.is_none() {
             self.leadership.log_agreement(AgreementRecord::Reconciled { peer, round: asked.round });
         }

@@ -4,6 +4,7 @@
 //!   all holds apart, so payments neither wait for it nor spend held money.
 //! - The *review* repeats the [second half of reconciling](super::lost_legs) for old losses, which may not have had
 //!   one. Only draws on originals from before those losses wait for it.
+//! - [*Relisting*](super::histories) comes before it, and finds what a peer's written-off disk has brought back.
 //! - A *search* reads a wallet's history for legs that were posted late and not logged. It begins when such a leg
 //!   is first missed, and only the answer about that transfer waits for it.
 //!
@@ -161,13 +162,14 @@ impl<B: Book> Leader<'_, B> {
         let (agreement, lists) = (&self.ledger.state.agreement, &self.leadership.repair.lists);
         let may_ask = agreement.awaited.is_empty() && self.has_usable_sums();
         let Some(until) = self.lost_until().filter(|_| may_ask) else { return };
-        let unasked =
-            agreement.repairs.unreviewed.iter().filter(|it| !lists.reviewing.contains(it.0));
+        let unasked = agreement.repairs.unreviewed.iter().filter(|(peer, _)| {
+            !lists.reviewing.contains(peer) && !agreement.repairs.unrelisted.contains_key(peer)
+        });
         let room = ASKING_MAX.saturating_sub(lists.shared.len());
         for (peer, after) in Vec::from_iter(unasked.take(room).map(|(&peer, &after)| (peer, after)))
         {
             self.leadership.repair.lists.reviewing.insert(peer);
-            self.begin_shared_list(peer, after, Some(until));
+            self.begin_shared_list(peer, (after, SharedCursor::Start), Some(until));
         }
     }
 

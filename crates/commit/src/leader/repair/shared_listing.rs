@@ -35,7 +35,7 @@ pub struct Asker {
     came: Timestamp,
 }
 
-fn first_draws(after: Timestamp) -> SharedCursor {
+pub(super) fn first_draws(after: Timestamp) -> SharedCursor {
     SharedCursor::Draws(TallyRange::noted_after(after).keys.start)
 }
 
