@@ -18,6 +18,8 @@ mod transit;
 
 pub use batch::AnswersBuilder;
 pub use calls::check_unit;
+#[doc(hidden)]
+pub use codec::Codec;
 pub use cursor::{Cursor, Cursors, RowCursors};
 pub use failure::{BadRequest, Malformed, failure_of, status_of};
 pub use long::{Lines, Period, journal_parts, last_audit_parts, statement_part};

@@ -32,6 +32,8 @@ mod peers;
 mod port;
 mod reload;
 mod restore;
+#[doc(hidden)]
+pub mod rig;
 mod service;
 mod spread;
 mod start;

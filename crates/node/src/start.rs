@@ -18,7 +18,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::crew::Crew;
 use crate::keys::Keys;
-use crate::lane::{Driver, Lanes, Surroundings};
+use crate::lane::{Common, Driver, Lanes, Surroundings};
 use crate::mark::MarkFile;
 use crate::newest_file::Keeper;
 use crate::nonces::TokenFile;
@@ -215,14 +215,14 @@ fn start_lanes(
         .then(|| TokenFile::open(&path, &node.folder).inspect_err(complain).ok())
         .flatten();
     nonces.clone().map_or(Ok(()), TokenFile::keep_copying)?;
-    let surroundings = Surroundings {
-        nonces,
-        lanes: node.lanes.clone(),
+    let world = Arc::new(Surroundings {
         transport: node.transport.clone(),
         store: node.store.clone(),
         clock: node.clock.clone(),
         mark: mark.clone(),
-    };
+    });
+    let (store, past) = (node.store.clone(), mark.past);
+    let common = Common { lanes: node.lanes.clone(), store, world, past, nonces };
     for lane in 0..lanes {
         let me = Endpoint { node: node.id, lane };
         let own = stored.extract_if(.., |replica| topology.endpoint(node.id, replica.group) == me);
@@ -241,7 +241,7 @@ fn start_lanes(
             mark_id: mark.id(),
             has_forked: node.store.restore_record().was_forked(),
         };
-        crew.seat(lane.into(), Driver::new(surroundings.clone(), config, own.collect()));
+        crew.seat(lane.into(), Driver::new(common.clone(), config, own.collect()));
     }
     Ok(())
 }

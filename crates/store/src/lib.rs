@@ -65,3 +65,4 @@ pub use space::{Space, log_bytes_within};
 pub use stats::Stats;
 pub use steps::{Chore, Job, Saved};
 pub use store::{Disk, Fetch, Log, Options, Store};
+pub use system::linux_without_threads;

@@ -26,10 +26,16 @@ const FOLDER_MODE: u32 = 0o700;
 
 struct Linux {
     since: Instant,
+    has_threads: bool,
 }
 
 pub fn linux() -> Arc<dyn Host> {
-    Arc::new(Linux { since: Instant::now() })
+    Arc::new(Linux { since: Instant::now(), has_threads: true })
+}
+
+/// Its store does nothing in the background until its owner takes [the steps](crate::Store::step).
+pub fn linux_without_threads() -> Arc<dyn Host> {
+    Arc::new(Linux { since: Instant::now(), has_threads: false })
 }
 
 /// Turns the signal that a full disk can raise into an error, and lifts the limit on open files
@@ -166,7 +172,7 @@ impl Host for Linux {
     }
 
     fn has_threads(&self) -> bool {
-        true
+        self.has_threads
     }
 
     /// At once, so that no other thread acts on what may not have been written.

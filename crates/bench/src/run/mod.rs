@@ -18,9 +18,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use meridian_client::{Client, Options};
+use meridian_client::{Client, Item, Options};
 use meridian_cluster::ClusterFile;
-use meridian_history::{History, Part};
+use meridian_history::{History, Op, Part};
 use meridian_model::ReadAt;
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -102,6 +102,8 @@ pub struct Config {
     pub open_holds: u64,
     /// How the load reads present balances. The check holds leased reads to the same as strong ones.
     pub reads: ReadAt,
+    /// Every transfer has a reference of its own, of this length.
+    pub reference_bytes: usize,
 }
 
 impl Config {
@@ -120,7 +122,30 @@ impl Config {
             drift_ppm: None,
             open_holds: 0,
             reads: ReadAt::Strong,
+            reference_bytes: 0,
         }
+    }
+
+    /// What one sender would send over `Exchange` if the load began at `start`, with each item's time in
+    /// microseconds. The ids are the same every time.
+    pub fn schedule(&self, start: Timestamp) -> impl Iterator<Item = (u64, Op, Item)> {
+        let Self { reads, reference_bytes, .. } = *self;
+        let origin = Origin {
+            counter: Monotonic::ZERO,
+            time: start,
+            prepared: start,
+            reads,
+            reference_bytes,
+        };
+        let share = Share { index: 0, count: 1, regions: 1, region: None, ids: Some(0) };
+        let requests = self.load.requests([share].into_iter(), self.window_us().end);
+        requests.into_iter().flatten().filter_map(move |mut request| {
+            let item = origin.item(&request, start + Span::from_micros(request.at_us as i64))?;
+            if let Op::Apply(operation) = &mut request.op {
+                origin.fix_deadline(operation);
+            }
+            Some((request.at_us, request.op, item))
+        })
     }
 
     fn part(&self) -> Part {
@@ -300,6 +325,7 @@ impl<'a> Bench<'a> {
             "the start time has passed; open the wallets first, with --open-only"
         );
         Ok(Origin {
+            reference_bytes: self.config.reference_bytes,
             reads: self.config.reads,
             counter: now() + wait,
             time: present.earliest + wait,

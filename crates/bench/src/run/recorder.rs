@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use meridian_client::{Completion, Error, Item};
 use meridian_history::{Answer, Deadline, History, Op, Operation, Record, Setup};
-use meridian_model::{Invalid, ReadAt, Transfer};
+use meridian_model::{Invalid, ReadAt, Transfer, TransferId, scatter};
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use super::wallet_set::WalletSet;
@@ -24,6 +24,7 @@ pub(super) struct Origin {
     pub prepared: Timestamp,
     /// See [`Config::reads`](super::Config::reads).
     pub reads: ReadAt,
+    pub reference_bytes: usize,
 }
 
 impl Origin {
@@ -35,7 +36,7 @@ impl Origin {
         (counter - self.counter).as_micros().max(0) as u64
     }
 
-    fn fix_deadline(&self, operation: &mut Operation) {
+    pub fn fix_deadline(&self, operation: &mut Operation) {
         if let Some(Deadline::IntoRun(micros)) = operation.deadline {
             operation.deadline = Some(Deadline::At(self.time + span_us(micros)));
         }
@@ -43,11 +44,13 @@ impl Origin {
 
     /// `None` for [a call of its own](is_call), and for an invalid transfer.
     pub fn item(&self, request: &Request, present: Timestamp) -> Option<Item> {
+        let referenced = |it: Transfer| {
+            let reference = reference_of(it.identity.id, self.reference_bytes);
+            Item::Transfer(Transfer { reference, ..it })
+        };
         match &request.op {
             Op::Transfer { id, owner, legs } => {
-                Transfer::new(*id, *owner, legs.clone(), None, Box::default())
-                    .ok()
-                    .map(Item::Transfer)
+                Transfer::new(*id, *owner, legs.clone(), None, Box::default()).ok().map(referenced)
             }
             Op::Read { wallets, ago_us } => {
                 let past = |ago| (present - span_us(ago)).max(self.prepared);
@@ -57,11 +60,23 @@ impl Origin {
             Op::Apply(operation) => {
                 let mut operation = (**operation).clone();
                 self.fix_deadline(&mut operation);
-                Transfer::try_from(&operation).ok().map(Item::Transfer)
+                Transfer::try_from(&operation).ok().map(referenced)
             }
             Op::Audit | Op::Lookup(_) | Op::Wallets(_) => None,
         }
     }
+}
+
+/// Hexadecimal digits that follow from the id, since a resend must have the same content.
+fn reference_of(id: TransferId, bytes: usize) -> Box<str> {
+    let mut word = scatter((id >> 64) as u64) ^ id as u64;
+    let digit = |place: usize| {
+        word = if place.is_multiple_of(16) { scatter(word ^ !0) } else { word.rotate_right(4) };
+        char::from_digit(word as u32 % 16, 16).expect("it is below 16")
+    };
+    let mut reference = String::with_capacity(bytes);
+    reference.extend((0..bytes).map(digit));
+    reference.into()
 }
 
 /// Whether no pipeline carries it.
@@ -184,4 +199,15 @@ pub(super) fn answer_of(Completion { mut tag, result, .. }: Completion<Sent>) ->
         Err(Error::Invalid(_) | Error::Denied(_) | Error::Refused(_)) => Answer::Refused,
     };
     (tag, answer)
+}
+
+#[test]
+fn each_id_has_a_reference_of_its_own_of_the_length_asked_for() {
+    for bytes in [16, 24, meridian_model::REFERENCE_BYTES_MAX] {
+        let all =
+            std::collections::BTreeSet::from_iter((0..1_000).map(|id| reference_of(id, bytes)));
+        assert!(all.len() == 1_000 && all.iter().all(|it| it.len() == bytes));
+        assert!(all.contains(&reference_of(7, bytes)));
+    }
+    assert!(reference_of(7, 0).is_empty());
 }

@@ -45,8 +45,13 @@ impl<'a> Script<'a> {
         let share = |index| Share { index, count, regions, region: region(index), ids: Some(seed) };
         let (setup, window_us) = (config.load.setup(), config.window_us());
         let requests = config.load.requests((0..count).map(share), window_us.end);
-        let origin =
-            Origin { counter: start.0, time: start.1, prepared: start.1, reads: config.reads };
+        let origin = Origin {
+            counter: start.0,
+            time: start.1,
+            prepared: start.1,
+            reads: config.reads,
+            reference_bytes: config.reference_bytes,
+        };
         let tally = Tally { window_us: window_us.clone(), ..Tally::default() };
         Self {
             recorder: Recorder::new(

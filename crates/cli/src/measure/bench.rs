@@ -5,10 +5,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use clap::builder::RangedU64ValueParser;
 use meridian_bench::{
     Callers, Config, Load, Mix, PartReport, Report, Run, StartAt, Surge, Workload,
 };
 use meridian_history::{Part, Trace};
+use meridian_model::REFERENCE_BYTES_MAX;
 use meridian_model::ReadAt;
 
 use crate::common::{ClusterArg, Output, Usage, seconds};
@@ -84,6 +86,10 @@ pub struct Args {
     /// Give transfers ids that rise with time, as UUIDv7 does, and not random ones.
     #[arg(long, requires = "rate", help_heading = EXTRAS)]
     rising_ids: bool,
+    /// Give every transfer a reference of its own, of this length.
+    #[arg(long, value_name = "N", default_value_t = 0, help_heading = EXTRAS)]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(..=REFERENCE_BYTES_MAX as u64))]
+    reference_bytes: usize,
     /// Multiply the rate for a while.
     #[arg(long, value_name = "AT,SECONDS,FACTOR", requires = "rate", help_heading = EXTRAS)]
     surge: Option<Surge>,
@@ -170,6 +176,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         load,
         open_holds: args.open_holds,
         reads: args.reads.into(),
+        reference_bytes: args.reference_bytes,
         warmup,
         deadline,
         patience,

@@ -82,7 +82,8 @@ impl Crew {
         Self::with_hands(lanes, if cores > 1 { lanes.min(cores) } else { 0 }, sockets, period)
     }
 
-    fn new(lanes: usize) -> Self {
+    /// It has no threads, so its owner turns the lanes.
+    pub fn new(lanes: usize) -> Self {
         Self {
             seats: (0..lanes).map(|_| Seat::default()).collect(),
             sockets_bell: Notify::new(),
@@ -126,6 +127,11 @@ impl Crew {
                 self.ring(seat.worker.load(SeqCst));
             }
         }
+    }
+
+    /// Whether the lane has been summoned since this was last asked.
+    pub fn take_summons(&self, lane: usize) -> bool {
+        self.seats[lane].summoned.swap(false, SeqCst)
     }
 
     fn assign(&self, seat: &Seat, worker: Worker) {

@@ -4,38 +4,36 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{Config, Effect, Engine, Input, LogBatch, Reading, Stored};
-use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_engine::{Config, Effect, Engine, Input, LogBatch, ProvedPast, Status, Stored};
+use meridian_model::Endpoint;
 use meridian_store::{Book, Disk, Log, Store};
-use meridian_timekeeper::{Clock, generation};
+use meridian_timekeeper::generation;
 
 use super::bulk::BulkShare;
 use super::inbox::Mail;
-use super::{Callers, Lanes, Report};
+use super::{Callers, Lanes, Report, World};
 use crate::crew::Work;
-use crate::mark::MarkFile;
 use crate::nonces::{LaneTokens, TokenFile};
-use crate::peers::{Outgoing, Transport};
+use crate::peers::Outgoing;
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
 const WAIT_MAX: Duration = Duration::from_millis(100);
 /// A turn this long is seen by clients, and soon by the followers' election timers.
 const SLOW_TURN: Duration = Duration::from_millis(100);
 
-/// What a lane needs from its node.
+/// What the lanes of a node share.
 #[derive(Clone)]
-pub struct Surroundings {
+pub struct Common {
     pub lanes: Arc<Lanes>,
-    pub transport: Arc<Transport>,
     pub store: Store,
-    pub clock: Clock,
-    pub mark: Arc<MarkFile>,
+    pub world: Arc<dyn World>,
+    pub past: ProvedPast,
     pub nonces: Option<Arc<TokenFile>>,
 }
 
 pub struct Driver {
     me: Endpoint,
-    node: Surroundings,
+    node: Common,
     engine: Engine<Disk>,
     log: Log,
     mail: Mail<Book>,
@@ -59,17 +57,9 @@ impl Work for Driver {
         lane.room_in_batch.store(0, SeqCst);
         let has_more = lane.inbox.collect(&mut self.mail);
         // Rule 1 needs a reading taken after these requests and frames arrived.
-        let clock = self.node.clock.read();
-        let now = (Instant::now(), clock.counter);
-        self.engine.set_rollback_evidence(self.node.mark.rollback_evidence());
-        let load = lanes.crew.gauge.load(self.me.lane.into());
-        let reading = Reading {
-            counter: clock.counter,
-            interval: clock.interval,
-            cover: clock.cover,
-            checked_at: clock.checked_at,
-            load,
-        };
+        let (read_at, reading) = self.node.world.read(lanes.crew.gauge.load(self.me.lane.into()));
+        let now = (read_at, reading.counter);
+        self.engine.set_rollback_evidence(self.node.world.rollback_evidence());
         let requests =
             self.mail.submissions.drain(..).map(|it| Input::Requests(self.callers.admit(it, now)));
         let mut effects = std::mem::take(&mut self.effects);
@@ -99,10 +89,10 @@ impl Work for Driver {
         }
         effects.drain(..).for_each(|effect| self.perform(effect, turned));
         self.effects = effects;
-        self.node.transport.send(self.me.lane, &mut self.outgoing);
+        self.node.world.send(self.me.lane, &mut self.outgoing);
         self.outgoing.drain(..).for_each(|sent| self.engine.recycle(sent.frame));
         if self.mail.status_wanted || self.turns == 0 {
-            let (status, latencies) = (self.engine.status(), self.callers.latencies);
+            let (status, latencies) = (self.status(), self.callers.latencies);
             let report = Report {
                 status,
                 latencies,
@@ -136,16 +126,16 @@ impl Work for Driver {
 }
 
 impl Driver {
-    pub fn new(node: Surroundings, config: Config, stored: Vec<Stored<Book>>) -> Self {
-        let (me, lanes, mark) = (config.me, node.lanes.clone(), node.mark.clone());
+    pub fn new(node: Common, config: Config, stored: Vec<Stored<Book>>) -> Self {
+        let (me, lanes, world) = (config.me, node.lanes.clone(), node.world.clone());
         let mut engine = Engine::new(config, node.store.disk(), stored);
-        engine.recall_past(mark.past);
+        engine.recall_past(node.past);
         let nonces = LaneTokens::new(node.nonces.clone(), me.lane, |it| engine.restore_nonces(it));
         Self {
             me,
             nonces,
             log: node.store.log(move |batch| {
-                mark.advance();
+                world.synced();
                 lanes.tell(me.lane.into(), Input::Persisted { batch });
             }),
             engine,
@@ -160,6 +150,10 @@ impl Driver {
             turns: 0,
             busy: Duration::ZERO,
         }
+    }
+
+    pub fn status(&self) -> Status {
+        self.engine.status()
     }
 
     /// For as long as their share of the lane's time lasts.
@@ -182,9 +176,9 @@ impl Driver {
                 self.callers.reply(ticket, reply, now);
             }
             Effect::Send { to, frame, .. } if to.node == self.me.node => {
-                self.node
-                    .transport
-                    .count_drop(self.node.lanes.frame(self.me, to.lane, &frame, false));
+                if !self.node.lanes.frame(self.me, to.lane, &frame, false) {
+                    self.node.world.count_drop();
+                }
                 self.engine.recycle(frame);
             }
             Effect::Send { to, frame, direct } => {
@@ -193,9 +187,13 @@ impl Driver {
             Effect::Persist(batch) => self.batches.push(batch),
             Effect::Keep(nonces) => self.nonces.keep(nonces),
             Effect::Forked => crate::forked::start_again(&self.node.store),
-            Effect::Fetch { group, from } => self.fetch(group, from),
-            Effect::Resync => self.node.clock.resync(),
-            Effect::CheckClock => self.node.clock.hurry(),
+            Effect::Fetch { group, from } => {
+                let (lanes, lane) = (self.node.lanes.clone(), self.me.lane.into());
+                let tell = move |book| lanes.tell(lane, Input::Fetched { group, book });
+                self.node.world.fetch(group, from, Box::new(tell));
+            }
+            Effect::Resync => self.node.world.resync_clock(),
+            Effect::CheckClock => self.node.world.check_clock(),
             Effect::Quarantined { group, damage } => tracing::error!(
                 group,
                 damage = damage.name(),
@@ -206,17 +204,5 @@ impl Driver {
                 tracing::info!(group = note.group, term = note.term, "{}", note.what)
             }
         }
-    }
-
-    fn fetch(&self, group: GroupId, from: NodeId) {
-        let (lanes, lane) = (self.node.lanes.clone(), self.me.lane);
-        let fetch = self.node.store.fetch(group, from);
-        let import = move |dial| fetch.run(dial);
-        self.node.transport.fetch(group, from, import, move |copied| {
-            if let Err(error) = &copied {
-                tracing::warn!(group, from, %error, "could not copy a checkpoint");
-            }
-            lanes.tell(lane.into(), Input::Fetched { group, book: copied.ok() });
-        });
     }
 }

@@ -9,6 +9,7 @@ mod driver;
 mod inbox;
 mod latency;
 mod payments;
+mod world;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -25,10 +26,11 @@ use crate::crew::Crew;
 use crate::pace::SharedPeriod;
 use callers::Callers;
 pub use callers::{Outlet, Submission, Tagged};
-pub use driver::{Driver, Surroundings};
+pub use driver::{Common, Driver};
 use inbox::Inbox;
 pub use latency::{BOUNDS_MICROS, Histogram, Latencies};
 use payments::Payments;
+pub use world::{Surroundings, World};
 
 /// For the bounds on memory in front of the engine, which admission should leave unreached.
 pub const FULL: Refusal = Overload::Full.refusal();

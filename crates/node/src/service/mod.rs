@@ -26,6 +26,7 @@ mod page_size;
 mod pile;
 mod progress;
 mod readers;
+pub mod rig;
 mod scope;
 mod session;
 mod statement;
