@@ -37,9 +37,24 @@ The test is `a_written_off_disk_that_brings_back_a_leg_which_its_owner_has_lost_
 
 A disk that returned before 0.5.0 left no such record. [Relisting](../repairs-of-old-data.md#a-disk-that-returned) finds what it brought back.
 
+## A restore forgot a draw that had no posting left
+
+Two write-offs can take a draw from all its groups in turn. The original's group still counts it, or the owner's group still has its mark. But a backup found both only by their postings.
+So the live cluster declined a second refund, or called a resend half applied, and the restored one confirmed it.
+
+**The fix** is the call `LostRecords`, which lists a group's lost draws, marks and late postings. A series stores those that its other records do not give (`backup/src/lost.rs`).
+The checker that reads the series back repeats that comparison every minute, and begins a new series if one is missing. That covers series which 0.4.0 began, and draws that a repair finds later.
+A restore also dropped the mark of a lost transfer whose id had been used again. It now keeps that.
+
+| option | why not |
+|---|---|
+| Store the whole lists | They grow while groups reconcile, so two writers would store different segments. A draw that was posted late would count twice, under its two timestamps. |
+| Wait until all groups have reconciled, and let their lists replace what the postings give | The backup would stand still just after a loss, and for the whole review after an upgrade. |
+| Keep the lists in an object beside the segments | It would mend old series in place. But two nodes that restore before and after it is written would build different replicas, and its loss would go unseen. |
+
+The tests are `a_restore_counts_a_refund_that_two_write_offs_took_from_all_its_groups`, its twin for the mark, and `backup/tests/faults/lost.rs`. The first two also back up and restore the restored cluster.
+**The cost** is one call to each group a minute, and only after a loss. A cluster that has such a draw from before 0.5.0 copies its ledger once more. Times in the old series are restored as 0.4.0 stored them.
+
 ## What is left
 - Earlier releases made no such notes. So a hold whose group lost a capture under them is still open to a second write-off, until it expires. So is the rest that their void of it left.
   The test is `known_bug_a_capture_that_an_old_release_lost_does_not_count_after_a_second_write_off`. A repair would have to compare the two counts of each open hold, after the review of every peer.
-- A restore forgets a draw that two write-offs took from all its groups in turn. That had been seen once, and an aimed scene repeats it on real processes. The original's group still counts the draw, but a backup finds draws by their postings, and there is none.
-  So the live cluster declines a second refund, or a capture of the voided hold, and the restored one confirms it. No money has moved twice, and the live cluster would confirm it too had one write-off taken both copies.
-  The test is `known_bug_a_restore_forgets_a_refund_that_two_write_offs_took_from_all_its_groups`. A fix needs a call that lists a group's lost draws and marks, for the backup to keep.

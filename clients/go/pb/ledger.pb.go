@@ -3198,7 +3198,7 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\abalance\x18\x03 \x01(\tR\abalance\x12'\n" +
 	"\x0fopening_balance\x18\x04 \x01(\tR\x0eopeningBalance\x12 \n" +
 	"\vfingerprint\x18\b \x01(\tR\vfingerprint\x12-\n" +
-	"\x12posted_fingerprint\x18\t \x01(\tR\x11postedFingerprint2\xef\b\n" +
+	"\x12posted_fingerprint\x18\t \x01(\tR\x11postedFingerprint2\xbe\t\n" +
 	"\x06Ledger\x125\n" +
 	"\x03Now\x12\x17.meridian.v1.NowRequest\x1a\x15.meridian.v1.Interval\x12M\n" +
 	"\vOpenWallets\x12\x1f.meridian.v1.OpenWalletsRequest\x1a\x1d.meridian.v1.OpenWalletsReply\x12=\n" +
@@ -3209,7 +3209,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\aWallets\x12\x1b.meridian.v1.WalletsRequest\x1a\x19.meridian.v1.WalletsReply\x12Y\n" +
 	"\x0fSettledBalances\x12#.meridian.v1.SettledBalancesRequest\x1a!.meridian.v1.SettledBalancesReply\x12;\n" +
 	"\x05Holds\x12\x19.meridian.v1.HoldsRequest\x1a\x17.meridian.v1.HoldsReply\x12;\n" +
-	"\x05Draws\x12\x19.meridian.v1.DrawsRequest\x1a\x17.meridian.v1.DrawsReply\x128\n" +
+	"\x05Draws\x12\x19.meridian.v1.DrawsRequest\x1a\x17.meridian.v1.DrawsReply\x12M\n" +
+	"\vLostRecords\x12\x1f.meridian.v1.LostRecordsRequest\x1a\x1d.meridian.v1.LostRecordsReply\x128\n" +
 	"\bExchange\x12\x12.meridian.v1.Batch\x1a\x14.meridian.v1.Answers(\x010\x01\x12>\n" +
 	"\x06Routes\x12\x1a.meridian.v1.RoutesRequest\x1a\x18.meridian.v1.RoutesReply\x12H\n" +
 	"\tStatement\x12\x1d.meridian.v1.StatementRequest\x1a\x1a.meridian.v1.StatementPart0\x01\x12B\n" +
@@ -3289,11 +3290,13 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*WalletsRequest)(nil),         // 53: meridian.v1.WalletsRequest
 	(*HoldsRequest)(nil),           // 54: meridian.v1.HoldsRequest
 	(*DrawsRequest)(nil),           // 55: meridian.v1.DrawsRequest
-	(*FeedRequest)(nil),            // 56: meridian.v1.FeedRequest
-	(*Interval)(nil),               // 57: meridian.v1.Interval
-	(*WalletsReply)(nil),           // 58: meridian.v1.WalletsReply
-	(*HoldsReply)(nil),             // 59: meridian.v1.HoldsReply
-	(*DrawsReply)(nil),             // 60: meridian.v1.DrawsReply
+	(*LostRecordsRequest)(nil),     // 56: meridian.v1.LostRecordsRequest
+	(*FeedRequest)(nil),            // 57: meridian.v1.FeedRequest
+	(*Interval)(nil),               // 58: meridian.v1.Interval
+	(*WalletsReply)(nil),           // 59: meridian.v1.WalletsReply
+	(*HoldsReply)(nil),             // 60: meridian.v1.HoldsReply
+	(*DrawsReply)(nil),             // 61: meridian.v1.DrawsReply
+	(*LostRecordsReply)(nil),       // 62: meridian.v1.LostRecordsReply
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: meridian.v1.OpenWalletsRequest.ranges:type_name -> meridian.v1.WalletRange
@@ -3349,32 +3352,34 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	11, // 50: meridian.v1.Ledger.SettledBalances:input_type -> meridian.v1.SettledBalancesRequest
 	54, // 51: meridian.v1.Ledger.Holds:input_type -> meridian.v1.HoldsRequest
 	55, // 52: meridian.v1.Ledger.Draws:input_type -> meridian.v1.DrawsRequest
-	14, // 53: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
-	23, // 54: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
-	29, // 55: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
-	32, // 56: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
-	32, // 57: meridian.v1.Ledger.Postings:input_type -> meridian.v1.JournalRequest
-	37, // 58: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
-	56, // 59: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
-	57, // 60: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
-	4,  // 61: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
-	5,  // 62: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
-	5,  // 63: meridian.v1.Ledger.Apply:output_type -> meridian.v1.TransferReply
-	8,  // 64: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
-	10, // 65: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
-	58, // 66: meridian.v1.Ledger.Wallets:output_type -> meridian.v1.WalletsReply
-	12, // 67: meridian.v1.Ledger.SettledBalances:output_type -> meridian.v1.SettledBalancesReply
-	59, // 68: meridian.v1.Ledger.Holds:output_type -> meridian.v1.HoldsReply
-	60, // 69: meridian.v1.Ledger.Draws:output_type -> meridian.v1.DrawsReply
-	18, // 70: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
-	24, // 71: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
-	30, // 72: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
-	33, // 73: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
-	36, // 74: meridian.v1.Ledger.Postings:output_type -> meridian.v1.PostingsPart
-	38, // 75: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
-	35, // 76: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
-	60, // [60:77] is the sub-list for method output_type
-	43, // [43:60] is the sub-list for method input_type
+	56, // 53: meridian.v1.Ledger.LostRecords:input_type -> meridian.v1.LostRecordsRequest
+	14, // 54: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
+	23, // 55: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
+	29, // 56: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
+	32, // 57: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
+	32, // 58: meridian.v1.Ledger.Postings:input_type -> meridian.v1.JournalRequest
+	37, // 59: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
+	57, // 60: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	58, // 61: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
+	4,  // 62: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
+	5,  // 63: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
+	5,  // 64: meridian.v1.Ledger.Apply:output_type -> meridian.v1.TransferReply
+	8,  // 65: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
+	10, // 66: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
+	59, // 67: meridian.v1.Ledger.Wallets:output_type -> meridian.v1.WalletsReply
+	12, // 68: meridian.v1.Ledger.SettledBalances:output_type -> meridian.v1.SettledBalancesReply
+	60, // 69: meridian.v1.Ledger.Holds:output_type -> meridian.v1.HoldsReply
+	61, // 70: meridian.v1.Ledger.Draws:output_type -> meridian.v1.DrawsReply
+	62, // 71: meridian.v1.Ledger.LostRecords:output_type -> meridian.v1.LostRecordsReply
+	18, // 72: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
+	24, // 73: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
+	30, // 74: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
+	33, // 75: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
+	36, // 76: meridian.v1.Ledger.Postings:output_type -> meridian.v1.PostingsPart
+	38, // 77: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
+	35, // 78: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
+	61, // [61:79] is the sub-list for method output_type
+	43, // [43:61] is the sub-list for method input_type
 	43, // [43:43] is the sub-list for extension type_name
 	43, // [43:43] is the sub-list for extension extendee
 	0,  // [0:43] is the sub-list for field type_name

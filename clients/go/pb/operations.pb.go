@@ -739,6 +739,229 @@ func (x *DrawsReply) GetDraws() []*DrawsReply_Draw {
 	return nil
 }
 
+type LostRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*LostRecord_Draw_
+	//	*LostRecord_Mark
+	//	*LostRecord_PostedLate_
+	Kind          isLostRecord_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRecord) Reset() {
+	*x = LostRecord{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRecord) ProtoMessage() {}
+
+func (x *LostRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRecord.ProtoReflect.Descriptor instead.
+func (*LostRecord) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LostRecord) GetKind() isLostRecord_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *LostRecord) GetDraw() *LostRecord_Draw {
+	if x != nil {
+		if x, ok := x.Kind.(*LostRecord_Draw_); ok {
+			return x.Draw
+		}
+	}
+	return nil
+}
+
+func (x *LostRecord) GetMark() *Position {
+	if x != nil {
+		if x, ok := x.Kind.(*LostRecord_Mark); ok {
+			return x.Mark
+		}
+	}
+	return nil
+}
+
+func (x *LostRecord) GetPostedLate() *LostRecord_PostedLate {
+	if x != nil {
+		if x, ok := x.Kind.(*LostRecord_PostedLate_); ok {
+			return x.PostedLate
+		}
+	}
+	return nil
+}
+
+type isLostRecord_Kind interface {
+	isLostRecord_Kind()
+}
+
+type LostRecord_Draw_ struct {
+	// The group counts this draw on one of its originals, and has not posted it.
+	Draw *LostRecord_Draw `protobuf:"bytes,1,opt,name=draw,proto3,oneof"`
+}
+
+type LostRecord_Mark struct {
+	// This transfer of the group's is marked as half applied.
+	Mark *Position `protobuf:"bytes,2,opt,name=mark,proto3,oneof"`
+}
+
+type LostRecord_PostedLate_ struct {
+	// The group has posted its legs of a transfer above the timestamp at which that was confirmed.
+	PostedLate *LostRecord_PostedLate `protobuf:"bytes,3,opt,name=posted_late,json=postedLate,proto3,oneof"`
+}
+
+func (*LostRecord_Draw_) isLostRecord_Kind() {}
+
+func (*LostRecord_Mark) isLostRecord_Kind() {}
+
+func (*LostRecord_PostedLate_) isLostRecord_Kind() {}
+
+type LostRecordsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The replica that answers has reached this time. It lists all that it has, later records too.
+	Timestamp int64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The last record of the page before.
+	After         *LostRecord `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Seen          int64       `protobuf:"fixed64,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRecordsRequest) Reset() {
+	*x = LostRecordsRequest{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRecordsRequest) ProtoMessage() {}
+
+func (x *LostRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRecordsRequest.ProtoReflect.Descriptor instead.
+func (*LostRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LostRecordsRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *LostRecordsRequest) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *LostRecordsRequest) GetAfter() *LostRecord {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *LostRecordsRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
+type LostRecordsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*LostRecord          `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRecordsReply) Reset() {
+	*x = LostRecordsReply{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRecordsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRecordsReply) ProtoMessage() {}
+
+func (x *LostRecordsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRecordsReply.ProtoReflect.Descriptor instead.
+func (*LostRecordsReply) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LostRecordsReply) GetRecords() []*LostRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *LostRecordsReply) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
 type HoldsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Wallet uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
@@ -753,7 +976,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +988,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +1001,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HoldsRequest) GetWallet() uint64 {
@@ -822,7 +1045,7 @@ type HoldsReply struct {
 
 func (x *HoldsReply) Reset() {
 	*x = HoldsReply{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1057,7 @@ func (x *HoldsReply) String() string {
 func (*HoldsReply) ProtoMessage() {}
 
 func (x *HoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1070,7 @@ func (x *HoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
 func (*HoldsReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HoldsReply) GetTimestamp() int64 {
@@ -883,7 +1106,7 @@ type OpenHold struct {
 
 func (x *OpenHold) Reset() {
 	*x = OpenHold{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1118,7 @@ func (x *OpenHold) String() string {
 func (*OpenHold) ProtoMessage() {}
 
 func (x *OpenHold) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1131,7 @@ func (x *OpenHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenHold.ProtoReflect.Descriptor instead.
 func (*OpenHold) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenHold) GetHold() *Identity {
@@ -946,7 +1169,7 @@ type Operation_Leg struct {
 
 func (x *Operation_Leg) Reset() {
 	*x = Operation_Leg{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1181,7 @@ func (x *Operation_Leg) String() string {
 func (*Operation_Leg) ProtoMessage() {}
 
 func (x *Operation_Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1232,7 @@ type Operation_Transfer struct {
 
 func (x *Operation_Transfer) Reset() {
 	*x = Operation_Transfer{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1244,7 @@ func (x *Operation_Transfer) String() string {
 func (*Operation_Transfer) ProtoMessage() {}
 
 func (x *Operation_Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1298,7 @@ type Operation_Hold struct {
 
 func (x *Operation_Hold) Reset() {
 	*x = Operation_Hold{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1310,7 @@ func (x *Operation_Hold) String() string {
 func (*Operation_Hold) ProtoMessage() {}
 
 func (x *Operation_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1389,7 @@ type Operation_Capture struct {
 
 func (x *Operation_Capture) Reset() {
 	*x = Operation_Capture{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1401,7 @@ func (x *Operation_Capture) String() string {
 func (*Operation_Capture) ProtoMessage() {}
 
 func (x *Operation_Capture) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1448,7 @@ type Operation_Void struct {
 
 func (x *Operation_Void) Reset() {
 	*x = Operation_Void{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1460,7 @@ func (x *Operation_Void) String() string {
 func (*Operation_Void) ProtoMessage() {}
 
 func (x *Operation_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1498,7 @@ type Operation_Amendment struct {
 
 func (x *Operation_Amendment) Reset() {
 	*x = Operation_Amendment{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1510,7 @@ func (x *Operation_Amendment) String() string {
 func (*Operation_Amendment) ProtoMessage() {}
 
 func (x *Operation_Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1588,7 @@ type RecordedOperation_Step struct {
 
 func (x *RecordedOperation_Step) Reset() {
 	*x = RecordedOperation_Step{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1600,7 @@ func (x *RecordedOperation_Step) String() string {
 func (*RecordedOperation_Step) ProtoMessage() {}
 
 func (x *RecordedOperation_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1658,7 @@ type DrawsReply_Draw struct {
 
 func (x *DrawsReply_Draw) Reset() {
 	*x = DrawsReply_Draw{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1670,7 @@ func (x *DrawsReply_Draw) String() string {
 func (*DrawsReply_Draw) ProtoMessage() {}
 
 func (x *DrawsReply_Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,6 +1712,110 @@ func (x *DrawsReply_Draw) GetEndsHold() bool {
 		return x.EndsHold
 	}
 	return false
+}
+
+type LostRecord_Draw struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     int64                  `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Draw          *DrawsReply_Draw       `protobuf:"bytes,2,opt,name=draw,proto3" json:"draw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRecord_Draw) Reset() {
+	*x = LostRecord_Draw{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRecord_Draw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRecord_Draw) ProtoMessage() {}
+
+func (x *LostRecord_Draw) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRecord_Draw.ProtoReflect.Descriptor instead.
+func (*LostRecord_Draw) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *LostRecord_Draw) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *LostRecord_Draw) GetDraw() *DrawsReply_Draw {
+	if x != nil {
+		return x.Draw
+	}
+	return nil
+}
+
+type LostRecord_PostedLate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Posted        *Position              `protobuf:"bytes,1,opt,name=posted,proto3" json:"posted,omitempty"`
+	Confirmed     int64                  `protobuf:"fixed64,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRecord_PostedLate) Reset() {
+	*x = LostRecord_PostedLate{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRecord_PostedLate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRecord_PostedLate) ProtoMessage() {}
+
+func (x *LostRecord_PostedLate) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRecord_PostedLate.ProtoReflect.Descriptor instead.
+func (*LostRecord_PostedLate) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8, 1}
+}
+
+func (x *LostRecord_PostedLate) GetPosted() *Position {
+	if x != nil {
+		return x.Posted
+	}
+	return nil
+}
+
+func (x *LostRecord_PostedLate) GetConfirmed() int64 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
 }
 
 var File_meridian_v1_operations_proto protoreflect.FileDescriptor
@@ -1583,7 +1910,29 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\boriginal\x18\x01 \x01(\v2\x15.meridian.v1.IdentityR\boriginal\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\x06R\x06wallet\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x10R\x06amount\x12\x1b\n" +
-	"\tends_hold\x18\x04 \x01(\bR\bendsHold\"\x8c\x01\n" +
+	"\tends_hold\x18\x04 \x01(\bR\bendsHold\"\xef\x02\n" +
+	"\n" +
+	"LostRecord\x122\n" +
+	"\x04draw\x18\x01 \x01(\v2\x1c.meridian.v1.LostRecord.DrawH\x00R\x04draw\x12+\n" +
+	"\x04mark\x18\x02 \x01(\v2\x15.meridian.v1.PositionH\x00R\x04mark\x12E\n" +
+	"\vposted_late\x18\x03 \x01(\v2\".meridian.v1.LostRecord.PostedLateH\x00R\n" +
+	"postedLate\x1aV\n" +
+	"\x04Draw\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x120\n" +
+	"\x04draw\x18\x02 \x01(\v2\x1c.meridian.v1.DrawsReply.DrawR\x04draw\x1aY\n" +
+	"\n" +
+	"PostedLate\x12-\n" +
+	"\x06posted\x18\x01 \x01(\v2\x15.meridian.v1.PositionR\x06posted\x12\x1c\n" +
+	"\tconfirmed\x18\x02 \x01(\x10R\tconfirmedB\x06\n" +
+	"\x04kind\"\x8b\x01\n" +
+	"\x12LostRecordsRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x10R\ttimestamp\x12-\n" +
+	"\x05after\x18\x03 \x01(\v2\x17.meridian.v1.LostRecordR\x05after\x12\x12\n" +
+	"\x04seen\x18\x04 \x01(\x10R\x04seen\"`\n" +
+	"\x10LostRecordsReply\x121\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.meridian.v1.LostRecordR\arecords\x12\x19\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\x8c\x01\n" +
 	"\fHoldsRequest\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12#\n" +
 	"\x02at\x18\x02 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\x12\x12\n" +
@@ -1620,7 +1969,7 @@ func file_meridian_v1_operations_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_operations_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_meridian_v1_operations_proto_goTypes = []any{
 	(WalletStatus)(0),                  // 0: meridian.v1.WalletStatus
 	(RecordedOperation_Step_Action)(0), // 1: meridian.v1.RecordedOperation.Step.Action
@@ -1632,55 +1981,67 @@ var file_meridian_v1_operations_proto_goTypes = []any{
 	(*Wallet)(nil),                     // 7: meridian.v1.Wallet
 	(*DrawsRequest)(nil),               // 8: meridian.v1.DrawsRequest
 	(*DrawsReply)(nil),                 // 9: meridian.v1.DrawsReply
-	(*HoldsRequest)(nil),               // 10: meridian.v1.HoldsRequest
-	(*HoldsReply)(nil),                 // 11: meridian.v1.HoldsReply
-	(*OpenHold)(nil),                   // 12: meridian.v1.OpenHold
-	(*Operation_Leg)(nil),              // 13: meridian.v1.Operation.Leg
-	(*Operation_Transfer)(nil),         // 14: meridian.v1.Operation.Transfer
-	(*Operation_Hold)(nil),             // 15: meridian.v1.Operation.Hold
-	(*Operation_Capture)(nil),          // 16: meridian.v1.Operation.Capture
-	(*Operation_Void)(nil),             // 17: meridian.v1.Operation.Void
-	(*Operation_Amendment)(nil),        // 18: meridian.v1.Operation.Amendment
-	(*RecordedOperation_Step)(nil),     // 19: meridian.v1.RecordedOperation.Step
-	(*DrawsReply_Draw)(nil),            // 20: meridian.v1.DrawsReply.Draw
-	(*TransferId)(nil),                 // 21: meridian.v1.TransferId
-	(*ReadAt)(nil),                     // 22: meridian.v1.ReadAt
-	(*Position)(nil),                   // 23: meridian.v1.Position
+	(*LostRecord)(nil),                 // 10: meridian.v1.LostRecord
+	(*LostRecordsRequest)(nil),         // 11: meridian.v1.LostRecordsRequest
+	(*LostRecordsReply)(nil),           // 12: meridian.v1.LostRecordsReply
+	(*HoldsRequest)(nil),               // 13: meridian.v1.HoldsRequest
+	(*HoldsReply)(nil),                 // 14: meridian.v1.HoldsReply
+	(*OpenHold)(nil),                   // 15: meridian.v1.OpenHold
+	(*Operation_Leg)(nil),              // 16: meridian.v1.Operation.Leg
+	(*Operation_Transfer)(nil),         // 17: meridian.v1.Operation.Transfer
+	(*Operation_Hold)(nil),             // 18: meridian.v1.Operation.Hold
+	(*Operation_Capture)(nil),          // 19: meridian.v1.Operation.Capture
+	(*Operation_Void)(nil),             // 20: meridian.v1.Operation.Void
+	(*Operation_Amendment)(nil),        // 21: meridian.v1.Operation.Amendment
+	(*RecordedOperation_Step)(nil),     // 22: meridian.v1.RecordedOperation.Step
+	(*DrawsReply_Draw)(nil),            // 23: meridian.v1.DrawsReply.Draw
+	(*LostRecord_Draw)(nil),            // 24: meridian.v1.LostRecord.Draw
+	(*LostRecord_PostedLate)(nil),      // 25: meridian.v1.LostRecord.PostedLate
+	(*TransferId)(nil),                 // 26: meridian.v1.TransferId
+	(*ReadAt)(nil),                     // 27: meridian.v1.ReadAt
+	(*Position)(nil),                   // 28: meridian.v1.Position
 }
 var file_meridian_v1_operations_proto_depIdxs = []int32{
-	21, // 0: meridian.v1.Identity.id:type_name -> meridian.v1.TransferId
-	21, // 1: meridian.v1.Operation.id:type_name -> meridian.v1.TransferId
-	14, // 2: meridian.v1.Operation.transfer:type_name -> meridian.v1.Operation.Transfer
-	15, // 3: meridian.v1.Operation.hold:type_name -> meridian.v1.Operation.Hold
-	16, // 4: meridian.v1.Operation.capture:type_name -> meridian.v1.Operation.Capture
-	17, // 5: meridian.v1.Operation.void:type_name -> meridian.v1.Operation.Void
-	18, // 6: meridian.v1.Operation.amendment:type_name -> meridian.v1.Operation.Amendment
+	26, // 0: meridian.v1.Identity.id:type_name -> meridian.v1.TransferId
+	26, // 1: meridian.v1.Operation.id:type_name -> meridian.v1.TransferId
+	17, // 2: meridian.v1.Operation.transfer:type_name -> meridian.v1.Operation.Transfer
+	18, // 3: meridian.v1.Operation.hold:type_name -> meridian.v1.Operation.Hold
+	19, // 4: meridian.v1.Operation.capture:type_name -> meridian.v1.Operation.Capture
+	20, // 5: meridian.v1.Operation.void:type_name -> meridian.v1.Operation.Void
+	21, // 6: meridian.v1.Operation.amendment:type_name -> meridian.v1.Operation.Amendment
 	3,  // 7: meridian.v1.RecordedOperation.request:type_name -> meridian.v1.Operation
-	19, // 8: meridian.v1.RecordedOperation.steps:type_name -> meridian.v1.RecordedOperation.Step
-	22, // 9: meridian.v1.WalletsRequest.at:type_name -> meridian.v1.ReadAt
+	22, // 8: meridian.v1.RecordedOperation.steps:type_name -> meridian.v1.RecordedOperation.Step
+	27, // 9: meridian.v1.WalletsRequest.at:type_name -> meridian.v1.ReadAt
 	7,  // 10: meridian.v1.WalletsReply.wallets:type_name -> meridian.v1.Wallet
 	0,  // 11: meridian.v1.Wallet.status:type_name -> meridian.v1.WalletStatus
-	23, // 12: meridian.v1.DrawsRequest.by:type_name -> meridian.v1.Position
-	20, // 13: meridian.v1.DrawsReply.draws:type_name -> meridian.v1.DrawsReply.Draw
-	22, // 14: meridian.v1.HoldsRequest.at:type_name -> meridian.v1.ReadAt
-	23, // 15: meridian.v1.HoldsRequest.after:type_name -> meridian.v1.Position
-	12, // 16: meridian.v1.HoldsReply.holds:type_name -> meridian.v1.OpenHold
-	23, // 17: meridian.v1.HoldsReply.next:type_name -> meridian.v1.Position
-	2,  // 18: meridian.v1.OpenHold.hold:type_name -> meridian.v1.Identity
-	13, // 19: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
-	2,  // 20: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
-	13, // 21: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
-	13, // 22: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
-	2,  // 23: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
-	2,  // 24: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
-	0,  // 25: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
-	1,  // 26: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
-	2,  // 27: meridian.v1.DrawsReply.Draw.original:type_name -> meridian.v1.Identity
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	28, // 12: meridian.v1.DrawsRequest.by:type_name -> meridian.v1.Position
+	23, // 13: meridian.v1.DrawsReply.draws:type_name -> meridian.v1.DrawsReply.Draw
+	24, // 14: meridian.v1.LostRecord.draw:type_name -> meridian.v1.LostRecord.Draw
+	28, // 15: meridian.v1.LostRecord.mark:type_name -> meridian.v1.Position
+	25, // 16: meridian.v1.LostRecord.posted_late:type_name -> meridian.v1.LostRecord.PostedLate
+	10, // 17: meridian.v1.LostRecordsRequest.after:type_name -> meridian.v1.LostRecord
+	10, // 18: meridian.v1.LostRecordsReply.records:type_name -> meridian.v1.LostRecord
+	27, // 19: meridian.v1.HoldsRequest.at:type_name -> meridian.v1.ReadAt
+	28, // 20: meridian.v1.HoldsRequest.after:type_name -> meridian.v1.Position
+	15, // 21: meridian.v1.HoldsReply.holds:type_name -> meridian.v1.OpenHold
+	28, // 22: meridian.v1.HoldsReply.next:type_name -> meridian.v1.Position
+	2,  // 23: meridian.v1.OpenHold.hold:type_name -> meridian.v1.Identity
+	16, // 24: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
+	2,  // 25: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
+	16, // 26: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
+	16, // 27: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
+	2,  // 28: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
+	2,  // 29: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
+	0,  // 30: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
+	1,  // 31: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
+	2,  // 32: meridian.v1.DrawsReply.Draw.original:type_name -> meridian.v1.Identity
+	23, // 33: meridian.v1.LostRecord.Draw.draw:type_name -> meridian.v1.DrawsReply.Draw
+	28, // 34: meridian.v1.LostRecord.PostedLate.posted:type_name -> meridian.v1.Position
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_operations_proto_init() }
@@ -1697,11 +2058,16 @@ func file_meridian_v1_operations_proto_init() {
 		(*Operation_Amendment_)(nil),
 	}
 	file_meridian_v1_operations_proto_msgTypes[2].OneofWrappers = []any{}
-	file_meridian_v1_operations_proto_msgTypes[13].OneofWrappers = []any{
+	file_meridian_v1_operations_proto_msgTypes[8].OneofWrappers = []any{
+		(*LostRecord_Draw_)(nil),
+		(*LostRecord_Mark)(nil),
+		(*LostRecord_PostedLate_)(nil),
+	}
+	file_meridian_v1_operations_proto_msgTypes[16].OneofWrappers = []any{
 		(*Operation_Hold_ExpiresAt)(nil),
 		(*Operation_Hold_ExpiresAfterNanos)(nil),
 	}
-	file_meridian_v1_operations_proto_msgTypes[16].OneofWrappers = []any{
+	file_meridian_v1_operations_proto_msgTypes[19].OneofWrappers = []any{
 		(*Operation_Amendment_OverdraftLimit)(nil),
 		(*Operation_Amendment_Status)(nil),
 	}
@@ -1711,7 +2077,7 @@ func file_meridian_v1_operations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_operations_proto_rawDesc), len(file_meridian_v1_operations_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

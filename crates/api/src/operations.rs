@@ -1,13 +1,14 @@
 //! Conversions for holds, refunds, changes of terms and deadlines, and for the reads that show them.
 
 use meridian_model::{
-    Action, Amendment, AskedLeg, Draw, Expiry, Identity, Kind, Leg, OpenHold, Operation, Plan,
-    ReadAt, Step, Transfer, WalletState, WalletStatus,
+    Action, Amendment, AskedLeg, Draw, Expiry, Identity, Kind, Leg, LostRecord, OpenHold,
+    Operation, Plan, Position, ReadAt, Step, Transfer, WalletState, WalletStatus,
 };
 use meridian_time::{Span, Timestamp};
 
 use crate::calls::{optional_currency, required_id};
 use crate::long::recorded_currency;
+use crate::pb::lost_record;
 use crate::pb::operation::{self as wire, amendment::Change};
 use crate::pb::recorded_operation::step;
 use crate::{BadRequest, Malformed, check_unit, pb};
@@ -267,6 +268,46 @@ impl TryFrom<pb::draws_reply::Draw> for Draw {
             original: required_hold(wire.original)?,
             wallet: wire.wallet,
             amount: if wire.ends_hold { wire.amount | Draw::ENDS_HOLD } else { wire.amount },
+        })
+    }
+}
+
+impl From<LostRecord> for pb::LostRecord {
+    fn from(lost: LostRecord) -> Self {
+        let kind = match lost {
+            LostRecord::Draw { original, wallet, at, amount } => {
+                let draw = Some(Draw { original, wallet, amount }.into());
+                lost_record::Kind::Draw(lost_record::Draw { timestamp: at.as_nanos(), draw })
+            }
+            LostRecord::Mark { identity, at } => {
+                lost_record::Kind::Mark(Position { timestamp: at, identity }.into())
+            }
+            LostRecord::PostedLate { identity, at, confirmed } => {
+                let posted = Some(Position { timestamp: at, identity }.into());
+                let confirmed = confirmed.as_nanos();
+                lost_record::Kind::PostedLate(lost_record::PostedLate { posted, confirmed })
+            }
+        };
+        Self { kind: Some(kind) }
+    }
+}
+
+impl TryFrom<pb::LostRecord> for LostRecord {
+    type Error = Malformed;
+    fn try_from(wire: pb::LostRecord) -> Result<Self, Malformed> {
+        Ok(match wire.kind.ok_or(Malformed("a lost record has no kind"))? {
+            lost_record::Kind::Draw(lost_record::Draw { timestamp, draw }) => {
+                let Draw { original, wallet, amount } = draw.unwrap_or_default().try_into()?;
+                Self::Draw { original, wallet, at: Timestamp::from_nanos(timestamp), amount }
+            }
+            lost_record::Kind::Mark(position) => {
+                let Position { timestamp: at, identity } = position.try_into()?;
+                Self::Mark { identity, at }
+            }
+            lost_record::Kind::PostedLate(lost_record::PostedLate { posted, confirmed }) => {
+                let Position { timestamp: at, identity } = posted.unwrap_or_default().try_into()?;
+                Self::PostedLate { identity, at, confirmed: Timestamp::from_nanos(confirmed) }
+            }
         })
     }
 }

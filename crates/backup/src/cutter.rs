@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 
 use meridian_model::feed::{BACKDATED_MAX, Event, Kind};
-use meridian_model::{Position, Sharding};
+use meridian_model::{LostRecord, Position, Sharding};
 use meridian_time::{Span, Timestamp};
 
 use crate::landmarks::Landmarks;
+use crate::lost::Restorable;
 use crate::segment::{Header, Segment};
 use crate::{Error, HalfApplied, Record, Result, SeriesId, Source};
 
@@ -28,6 +29,9 @@ pub struct Cutter {
     pub ahead: VecDeque<Event>,
     /// Those that are yet to come.
     half_applied: VecDeque<HalfApplied>,
+    /// Likewise. Only those that `restorable` lacks are stored.
+    lost: VecDeque<LostRecord>,
+    restorable: Restorable,
 }
 
 impl Cutter {
@@ -37,10 +41,16 @@ impl Cutter {
         stored: Header,
         landmarks: Landmarks,
     ) -> Result<Self> {
-        let mut half_applied = VecDeque::new();
+        let (mut half_applied, mut lost, mut restorable) = (vec![], vec![], Restorable::default());
         if id.after_loss.is_some() && stored.end.until < id.began {
-            half_applied.extend(source.half_applied(id.began).await?);
+            half_applied = source.half_applied(id.began).await?;
             half_applied.retain(|it| it.position.timestamp > stored.end.until);
+            half_applied.iter().for_each(|it| restorable.add_half(it));
+            lost = source.lost_records(id.began).await?;
+            restorable.add_late(&lost);
+            lost.retain(|it| it.position().timestamp > stored.end.until);
+            lost.retain(|it| it.position().timestamp <= id.began);
+            lost.sort_unstable_by_key(|&it| (it.position(), it));
         }
         Ok(Self {
             id: id.clone(),
@@ -49,7 +59,9 @@ impl Cutter {
             landmarks,
             is_complete: true,
             ahead: VecDeque::new(),
-            half_applied,
+            half_applied: half_applied.into(),
+            lost: lost.into(),
+            restorable,
         })
     }
 
@@ -108,15 +120,28 @@ impl Cutter {
 
     fn push(&mut self, event: Event) {
         let Event { position: position @ Position { timestamp, .. }, history, .. } = event;
-        while let Some(half) = self.half_applied.pop_front_if(|it| it.position <= position) {
-            self.open.push(&Record::HalfApplied(half));
+        while let Some(record) = self.next_up_to(position) {
+            self.open.push(&record);
         }
         self.is_complete = matches!(event.kind, Kind::Complete);
         if !self.is_complete {
             self.landmarks.add(self.sharding, &event);
-            self.open.push(&Record::Event(event));
+            let record = Record::Event(event);
+            self.restorable.add(&record);
+            self.open.push(&record);
         }
         (self.open.header.end.until, self.open.header.history) = (timestamp, history);
+    }
+
+    /// The first of the records that the feed does not give.
+    fn next_up_to(&mut self, position: Position) -> Option<Record> {
+        let bound = self.half_applied.front().map_or(position, |it| it.position.min(position));
+        while let Some(lost) = self.lost.pop_front_if(|it| it.position() <= bound) {
+            if self.restorable.lacks(lost) {
+                return Some(Record::Lost(lost));
+            }
+        }
+        self.half_applied.pop_front_if(|it| it.position <= position).map(Record::HalfApplied)
     }
 
     pub fn is_due(&self) -> bool {

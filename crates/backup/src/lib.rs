@@ -28,6 +28,7 @@ mod cutter;
 mod forks;
 mod head;
 mod landmarks;
+mod lost;
 mod objects;
 mod overlap;
 mod prune;
@@ -99,6 +100,8 @@ pub enum Error {
         "the cluster lost history during an upload, so {name} and another segment differ at {at}; restore an earlier or a later time"
     )]
     Forked { at: Timestamp, name: String },
+    #[error("the series lacks draws or marks that the cluster remembers, so a new one begins")]
+    Incomplete,
     #[error("the cluster's history is no longer the one that was backed up")]
     HistoryLost,
     #[error("the cluster's balances at {0} are not those that its feed adds up to")]

@@ -5,9 +5,10 @@ use std::ops::Range;
 use futures_util::{StreamExt, stream};
 use meridian_model::feed::Event;
 use meridian_model::packing::Unpacker;
-use meridian_model::{Fingerprint, WalletId};
+use meridian_model::{Fingerprint, LostRecord, WalletId};
 use meridian_time::{Span, Timestamp};
 
+use crate::lost::Restorable;
 use crate::segment::Segment;
 use crate::series::{Extent, Link};
 use crate::unposted::Unposted;
@@ -24,7 +25,7 @@ pub struct Piece<I> {
     pub(crate) end: Sums,
     /// The segment's declines that are dated up to the piece's end, and come after it.
     pub(crate) late: Vec<Event>,
-    /// The offsets of the records that [`Unposted`] depends on.
+    /// The offsets of the records that [`Unposted`] and [`Restorable`] depend on.
     unposted: Vec<usize>,
     /// What the caller noted of each record while it was being checked.
     pub index: I,
@@ -150,6 +151,7 @@ pub struct Reader {
     /// Of all that has been given out.
     sums: Sums,
     unposted: Unposted,
+    restorable: Restorable,
     /// Those of the last piece.
     late: Vec<Event>,
     unusable: Vec<Extent>,
@@ -160,8 +162,8 @@ pub struct Reader {
 impl Reader {
     pub fn new(repository: &Repository, series: &Series) -> Self {
         let (repository, series) = (repository.clone(), series.clone());
-        let (sums, unposted, late, unusable) = Default::default();
-        Self { repository, series, sums, unposted, late, unusable, agreed_at: None }
+        let (sums, unposted, restorable, late, unusable) = Default::default();
+        Self { repository, series, sums, unposted, restorable, late, unusable, agreed_at: None }
     }
 
     /// The cluster's last audit up to `at`, and its first after that, of those that can be read.
@@ -253,6 +255,17 @@ impl Reader {
         Ok(())
     }
 
+    pub(crate) fn read_until(&self) -> Timestamp {
+        self.sums.until
+    }
+
+    /// Whether a restore of what has been read would lack one of the cluster's records up to there.
+    pub(crate) fn lacks_any(&mut self, cluster: &[LostRecord]) -> bool {
+        self.restorable.add_late(cluster);
+        let mut due = cluster.iter().filter(|it| it.position().timestamp <= self.sums.until);
+        due.any(|&it| self.restorable.lacks(it))
+    }
+
     pub(crate) fn series(&self) -> &SeriesId {
         &self.series.id
     }
@@ -309,7 +322,10 @@ impl Reader {
                     Ok(mut piece) => {
                         (self.sums, cause) = (piece.end, None);
                         self.late = std::mem::take(&mut piece.late);
-                        piece.unposted.iter().for_each(|&it| self.unposted.add(piece.record(it)));
+                        for record in piece.unposted.iter().map(|&it| piece.record(it)) {
+                            self.restorable.add(&record);
+                            self.unposted.add(record);
+                        }
                         each(piece)?;
                     }
                     Err(error @ Error::Store(_)) => return Err(error.into()),

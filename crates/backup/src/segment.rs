@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::feed::{Event, History, Kind};
 use meridian_model::packing::Unpacker;
-use meridian_model::{Draw, Fingerprint, Leg, OpenHold, Position, Verdict, WalletId};
+use meridian_model::{Draw, Fingerprint, Leg, LostRecord, OpenHold, Position, Verdict, WalletId};
 use meridian_time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -30,16 +30,20 @@ pub enum Record {
     /// Never a watermark.
     Event(Event),
     HalfApplied(HalfApplied),
+    /// A draw or mark that no other record gives.
+    Lost(LostRecord),
 }
 
 const EVENT: u8 = 0;
 const HALF_APPLIED: u8 = 1;
+const LOST: u8 = 2;
 
 impl Record {
     pub fn position(&self) -> Position {
         match self {
             Self::Event(Event { position, .. })
             | Self::HalfApplied(HalfApplied { position, .. }) => *position,
+            Self::Lost(lost) => lost.position(),
         }
     }
 
@@ -50,6 +54,7 @@ impl Record {
                 event.put(out);
             }
             Self::HalfApplied(half) => (HALF_APPLIED, half).serialize(out).expect("it encodes"),
+            Self::Lost(lost) => (LOST, lost).serialize(out).expect("it encodes"),
         }
     }
 
@@ -58,6 +63,7 @@ impl Record {
         match input.array()? {
             [EVENT] => Event::take(input).map(Self::Event),
             [HALF_APPLIED] => HalfApplied::deserialize(&mut input.0).ok().map(Self::HalfApplied),
+            [LOST] => LostRecord::deserialize(&mut input.0).ok().map(Self::Lost),
             _ => None,
         }
     }
@@ -81,7 +87,7 @@ impl Record {
             {
                 sum(&transfer.legs)
             }
-            Self::Event(_) => 0,
+            Self::Event(_) | Self::Lost(_) => 0,
         }
     }
 }

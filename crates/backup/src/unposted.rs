@@ -71,7 +71,7 @@ impl Unposted {
                     }
                 }
             }
-            Record::Event(_) => {}
+            Record::Event(_) | Record::Lost(_) => {}
         }
     }
 

@@ -19,7 +19,7 @@ use std::time::Duration;
 use futures_util::future::{Fuse, FusedFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt};
 use meridian_model::feed::{BACKDATED_MAX, Event, History, Query};
-use meridian_model::{Position, Sharding, WalletId};
+use meridian_model::{LostRecord, Position, Sharding, WalletId};
 use meridian_time::{Span, Timestamp};
 
 use crate::backlog::Backlog;
@@ -51,6 +51,8 @@ pub trait Source {
     fn has_posting(&self, wallet: WalletId, at: Position) -> impl Future<Output = Result<bool>>;
     /// In order.
     fn half_applied(&self, until: Timestamp) -> impl Future<Output = Result<Vec<HalfApplied>>>;
+    /// Of all groups, from replicas that have reached `at`.
+    fn lost_records(&self, at: Timestamp) -> impl Future<Output = Result<Vec<LostRecord>>>;
 }
 
 /// One connection to the feed. It fails rather than going on over another.
@@ -129,7 +131,23 @@ impl Checker {
     /// Fails with [`Error::Unsound`] or [`Error::Mixed`] if it has given a series up.
     async fn run(&mut self, repository: &Repository, source: &impl Source) -> Result<()> {
         check_newest(repository, &mut self.newest).await?;
-        self.comparison.run(repository, source).await
+        self.comparison.run(repository, source).await?;
+        self.check_lost(repository, source).await
+    }
+
+    /// Fails with [`Error::Incomplete`] if the newest series lacks [lost draws or marks](crate::lost). An earlier
+    /// release stored none, and a repair after an upgrade can find more.
+    async fn check_lost(&mut self, repository: &Repository, source: &impl Source) -> Result<()> {
+        let Some(reader) = self.newest.as_mut().filter(|it| it.series().after_loss.is_some())
+        else {
+            return Ok(());
+        };
+        let (id, at) = (reader.series().clone(), reader.read_until());
+        // Until its successor is whole, the head names a series that has ended.
+        let is_incomplete = at >= id.began
+            && reader.lacks_any(&source.lost_records(at).await?)
+            && repository.catalog().await?.series.iter().all(|it| it.id.began <= id.began);
+        if is_incomplete { Err(Error::Incomplete) } else { Ok(()) }
     }
 }
 
@@ -139,6 +157,8 @@ pub struct Writer<'a, S> {
     /// It outlasts a failure, so that trying again needs no listing.
     tail: Option<Tail>,
     checker: Checker,
+    /// The last series is [`Error::Incomplete`], and no other has begun.
+    must_begin: bool,
     /// It doubles with each series that is given up, so that a lasting fault does not fill the store with copies.
     check_period: Duration,
 }
@@ -150,6 +170,7 @@ impl<'a, S: Source> Writer<'a, S> {
             source,
             tail: None,
             checker: Checker::default(),
+            must_begin: false,
             check_period: AUDIT_PERIOD.to_duration(),
         }
     }
@@ -158,8 +179,10 @@ impl<'a, S: Source> Writer<'a, S> {
     pub async fn catch_up(&mut self) -> Result<Audited> {
         let mut audited = self.copy_all().await?;
         if let Err(error) = self.checker.run(self.repository, self.source).await {
-            let (Error::Unsound(_) | Error::Mixed(_)) = error else { return Err(error) };
-            self.tail = None;
+            if !ends_series(&error) {
+                return Err(error);
+            }
+            (self.tail, self.must_begin) = (None, matches!(error, Error::Incomplete));
             audited = self.copy_all().await?;
             check_newest(self.repository, &mut self.checker.newest).await?;
         }
@@ -176,7 +199,7 @@ impl<'a, S: Source> Writer<'a, S> {
             loop {
                 tokio::time::sleep(period).await;
                 match checker.run(repository, source).await {
-                    Err(error @ (Error::Unsound(_) | Error::Mixed(_))) => return error,
+                    Err(error) if ends_series(&error) => return error,
                     Err(error) => tracing::warn!(%error, "cannot read the backup back"),
                     Ok(()) => {}
                 }
@@ -188,7 +211,8 @@ impl<'a, S: Source> Writer<'a, S> {
             error = check => error,
         };
         self.checker = checker;
-        if let Error::Unsound(_) | Error::Mixed(_) = error {
+        if ends_series(&error) {
+            self.must_begin |= matches!(error, Error::Incomplete);
             (self.tail, self.check_period) = (None, period * 2);
         }
         error
@@ -215,7 +239,7 @@ impl<'a, S: Source> Writer<'a, S> {
     /// Completes the current series, fills its gaps and brings it up to date. If there is none, it begins one.
     async fn extend(&mut self) -> Result<Audited> {
         let goal = loop {
-            if self.tail.is_none() {
+            if self.tail.is_none() && !self.must_begin {
                 self.tail = self.find_tail().await?;
             }
             let Some(Tail { id, stored, gap_end, .. }) = &self.tail else {
@@ -299,7 +323,7 @@ impl<'a, S: Source> Writer<'a, S> {
             noted.push(self.add_note(&catalog, &id).await?);
         }
         self.repository.put_twice(id.note_name(Note::Compared(Timestamp::ZERO)), vec![]).await?;
-        self.tail = Some(Tail::new(id, Default::default(), noted));
+        (self.tail, self.must_begin) = (Some(Tail::new(id, Default::default(), noted)), false);
         Ok(now)
     }
 
@@ -534,6 +558,11 @@ impl<'a, S: Source> Writer<'a, S> {
         }
         Err(error)
     }
+}
+
+/// Whether the [`Checker`] wants a new series.
+fn ends_series(error: &Error) -> bool {
+    matches!(error, Error::Unsound(_) | Error::Mixed(_) | Error::Incomplete)
 }
 
 /// Reads the newest series back, and gives it up if it does not have its audit's whole fingerprint.

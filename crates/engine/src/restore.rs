@@ -8,8 +8,8 @@ use std::sync::Arc;
 use meridian_commit::ledger::{Flaw, Ledger, State};
 use meridian_model::feed::{Event, Kind};
 use meridian_model::{
-    Draw, Fingerprint, GroupId, Leg, NodeId, OpenHold, Page, Position, Rows, Scan, Terms, Topology,
-    WalletId,
+    Draw, Fingerprint, GroupId, Leg, LostRecord, NodeId, OpenHold, Page, Position, Rows, Scan,
+    Terms, Topology, WalletId,
 };
 use meridian_protocol::ports::{Book, Decision, LogWrite, ReplicaState, Serial};
 use meridian_protocol::wire::{Answer, ReplicaId};
@@ -99,6 +99,10 @@ impl<B: Book> RestoredGroup<B> {
         self.open_below(position.timestamp)?;
         self.missing = Some((position, missing));
         self.ledger.restore_unrecorded(position, unrecorded, held, drawn)
+    }
+
+    pub fn apply_lost(&mut self, lost: LostRecord) {
+        self.ledger.restore_lost(lost);
     }
 
     /// A wallet's postings are all above its opening.

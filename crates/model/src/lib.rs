@@ -7,6 +7,7 @@ mod few;
 mod fingerprint;
 mod format;
 pub mod limits;
+mod lost;
 mod operation;
 pub mod packing;
 mod plan;
@@ -22,6 +23,7 @@ pub use currency::Currency;
 pub use few::Few;
 pub use fingerprint::Fingerprint;
 pub use format::*;
+pub use lost::LostRecord;
 pub use operation::*;
 pub use plan::*;
 pub use prefetch::{

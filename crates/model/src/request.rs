@@ -144,6 +144,8 @@ pub enum Scan {
     Draws { wallet: WalletId, by: Identity },
     /// One wallet's postings between these and up to the scan's timestamp, newest first.
     StatementBetween { wallet: WalletId, after: Position, before: Position },
+    /// The group's present records of lost operations, whatever their timestamps.
+    Lost { after: Option<crate::LostRecord> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -163,6 +165,7 @@ pub enum Rows {
     Holds(Vec<OpenHold>),
     Postings(Vec<WalletPosting>),
     Draws(Vec<crate::Draw>),
+    Lost(Vec<crate::LostRecord>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -35,6 +35,8 @@ pub struct State {
     /// Each history that it has given up, and when.
     pub former: Vec<(Vec<Record>, Timestamp)>,
     losses: Vec<Loss>,
+    /// What its groups remember of lost operations.
+    pub lost: Vec<LostRecord>,
     pub touched: Vec<WalletId>,
     /// Audits add it, though no event accounts for it.
     pub stray: Fingerprint,
@@ -215,6 +217,7 @@ impl Cluster {
             records,
             former: vec![],
             losses: vec![],
+            lost: vec![],
             touched: vec![],
             stray: Fingerprint::default(),
             restarts: 0,
@@ -277,7 +280,7 @@ impl Source for Cluster {
                     Record::Event(Event {
                         kind: Kind::Decided { transfer, outcome, .. }, ..
                     }) if outcome.verdict == Verdict::Confirmed => &transfer.legs,
-                    Record::Event(_) => &[],
+                    Record::Event(_) | Record::Lost(_) => &[],
                 };
             legs.iter().for_each(|leg| *balances.entry(leg.wallet).or_insert(0) += leg.change);
         }
@@ -289,6 +292,10 @@ impl Source for Cluster {
 
     fn feed(&self, query: Query) -> impl Feed {
         Connection { cluster: self, query, restarts: self.state().restarts, group_restarts: 0 }
+    }
+
+    async fn lost_records(&self, _: Timestamp) -> Result<Vec<LostRecord>> {
+        Ok(self.state().lost.clone())
     }
 
     async fn half_applied(&self, until: Timestamp) -> Result<Vec<HalfApplied>> {

@@ -4,6 +4,7 @@
 mod cluster;
 mod exact;
 mod lag;
+mod lost;
 mod old_series;
 mod scripted;
 mod seeds;

@@ -235,7 +235,10 @@ fn route(sharding: Sharding, routes: &mut Routes, record: &Record, offset: usize
         (0..sharding.groups).for_each(&mut add_to);
     }
     let mut add = |wallet| add_to(sharding.group_of(wallet));
-    add(record.position().identity.owner);
+    add(match record {
+        Record::Lost(lost) => lost.owner(),
+        _ => record.position().identity.owner,
+    });
     match record {
         Record::Event(Event { kind: Kind::Opened { wallets, .. }, .. }) => {
             wallets.iter().copied().for_each(add)
@@ -245,7 +248,7 @@ fn route(sharding: Sharding, routes: &mut Routes, record: &Record, offset: usize
         {
             transfer.legs.iter().for_each(|leg| add(leg.wallet));
         }
-        Record::Event(_) => {}
+        Record::Event(_) | Record::Lost(_) => {}
         Record::HalfApplied(half) => {
             half.missing.iter().chain(&half.unrecorded).for_each(|leg| add(leg.wallet));
             half.drawn.iter().take(1).for_each(|it| add(it.original.owner));
@@ -295,6 +298,10 @@ fn apply(piece: &Piece<Routes>, builder: &mut GroupBuilder) -> Result<()> {
             Record::Event(event) => group.apply(event),
             Record::HalfApplied(HalfApplied { position, missing, unrecorded, held, drawn }) => {
                 group.apply_half(position, missing, &unrecorded, &held, &drawn)
+            }
+            Record::Lost(lost) => {
+                group.apply_lost(lost);
+                Ok(())
             }
         });
         applied.map_err(Error::msg).context("the backup does not make a ledger")?;

@@ -1,13 +1,16 @@
 //! A running cluster, as the source of a backup.
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_backup::{Audited, Error, Feed, HalfApplied, Result, Source};
 use meridian_client::{Client, Events, Period};
 use meridian_model::feed::{Event, Query};
-use meridian_model::{Invalid, Position, ReadAt, Sharding, WalletId};
+use meridian_model::{Invalid, LostRecord, Position, ReadAt, Sharding, WalletId};
 use meridian_time::{Span, Timestamp};
 
 use super::lost_holds;
 use crate::ledger::half_applied;
+
+const GROUPS_AT_ONCE: usize = 16;
 
 pub struct Cluster {
     pub id: String,
@@ -82,6 +85,12 @@ impl Source for Cluster {
             }
         }
         Ok(all)
+    }
+
+    async fn lost_records(&self, at: Timestamp) -> Result<Vec<LostRecord>> {
+        let groups = stream::iter(0..self.sharding.groups);
+        let lists = groups.map(|group| self.client.lost_records(group, at));
+        lists.buffered(GROUPS_AT_ONCE).try_concat().await.map_err(failed)
     }
 }
 

@@ -72,7 +72,7 @@ fn role_needed(path: &str) -> Role {
         "Routes" | "Status" | "Exchange" => Role::Auditor,
         // The role for an operation depends on its kind, which `payments.rs` tries.
         "Wallets" | "Holds" | "Apply" => Role::Auditor,
-        "GetClusterFile" | "Feed" | "Draws" | "SettledBalances" => Role::Auditor,
+        "GetClusterFile" | "Feed" | "Draws" | "LostRecords" | "SettledBalances" => Role::Auditor,
         "Check" | "Watch" | "ServerReflectionInfo" => Role::Auditor,
         "Transfer" => Role::Payer,
         "OpenWallets" => Role::Registrar,

@@ -690,6 +690,13 @@ impl meridian_backup::Source for Openings {
         self.clone()
     }
 
+    async fn lost_records(
+        &self,
+        _: Timestamp,
+    ) -> meridian_backup::Result<Vec<meridian_model::LostRecord>> {
+        Ok(vec![])
+    }
+
     async fn half_applied(&self, _: Timestamp) -> meridian_backup::Result<Vec<HalfApplied>> {
         Ok(vec![])
     }

@@ -229,10 +229,12 @@ fn a_statement_keeps_the_reference_of_a_transfer_that_only_its_payee_has_lost() 
     assert_eq!(counts, [1, 0, 1], "{printed}");
 }
 
-/// Only the original's group remembers the refund, and no wallet has a posting of it for a backup to find.
-#[test]
-#[should_panic(expected = "the restored cluster answers otherwise")]
-fn known_bug_a_restore_forgets_a_refund_that_two_write_offs_took_from_all_its_groups() {
+fn refund(id: u32) -> String {
+    format!("transfer --id {id} --owner 2 --refunds 3:1 2:9 3:-9 --timeout 2m")
+}
+
+/// Each group in turn loses refund 2. The first remembers it, and no wallet has a posting of it for a backup to find.
+fn lose_a_refund_in_turn(groups: [(usize, &str); 2]) -> Cluster {
     let mut layout = small();
     (layout.nodes, layout.lanes, layout.shape.shards, layout.shape.groups) = (6, 1, 2, Some(2));
     let mut cluster = Cluster::start_with(&layout);
@@ -242,9 +244,8 @@ fn known_bug_a_restore_forgets_a_refund_that_two_write_offs_took_from_all_its_gr
     cluster.run("transfer --id 1 --owner 3 2:-9 3:9").succeeds();
     cluster.run("audit --transfers").succeeds();
     ["node4", "node5"].into_iter().for_each(|name| cluster.fleet.kill(name).unwrap());
-    let refund = |id| format!("transfer --id {id} --owner 2 --refunds 3:1 2:9 3:-9 --timeout 2m");
     cluster.run(&refund(2)).succeeds();
-    for (group, named) in [(0, "node0,node2,node5"), (1, "node1,node3")] {
+    for (group, named) in groups {
         let nodes = [0, 2, 4].map(|first| format!("node{}", first + group));
         for name in &nodes[..2] {
             cluster.fleet.kill(name).unwrap();
@@ -256,10 +257,32 @@ fn known_bug_a_restore_forgets_a_refund_that_two_write_offs_took_from_all_its_gr
     }
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     assert_eq!(cluster.balances(&[2, 3]), [91, 109]);
+    cluster
+}
 
+fn restored_copy(cluster: &Cluster, options: &str) -> Cluster {
     let place = tempfile::tempdir().unwrap();
     cluster.run(&format!("backup --to {}", place.path().display())).succeeds();
-    let restored = crate::backup::restore(place.path(), "--shards 2");
-    let [live, restored] = [cluster, restored].map(|it| it.run(&refund(3)).0.status.code());
-    assert_eq!(live, restored, "the restored cluster answers otherwise");
+    crate::backup::restore(place.path(), options)
+}
+
+#[test]
+fn a_restore_counts_a_refund_that_two_write_offs_took_from_all_its_groups() {
+    let cluster = lose_a_refund_in_turn([(0, "node0,node2,node5"), (1, "node1,node3")]);
+    let restored = restored_copy(&cluster, "--shards 2");
+    let restored_twice = restored_copy(&restored, "--shards 1");
+    let [live, restored @ ..] =
+        [cluster, restored, restored_twice].map(|it| it.run(&refund(3)).0.status.code());
+    assert_ne!(live, Some(0));
+    assert_eq!(restored, [live; 2], "a restored cluster answers otherwise");
+}
+
+#[test]
+fn a_restore_keeps_the_mark_of_a_refund_that_two_write_offs_took_from_all_its_groups() {
+    let cluster = lose_a_refund_in_turn([(1, "node1,node3,node4"), (0, "node0,node2")]);
+    let restored = restored_copy(&cluster, "--shards 2");
+    let restored_twice = restored_copy(&restored, "--shards 1");
+    for it in [cluster, restored, restored_twice] {
+        it.run(&refund(2)).fails(1, "half applied");
+    }
 }

@@ -89,6 +89,10 @@ impl Source for Torn {
         *self
     }
 
+    async fn lost_records(&self, _: Timestamp) -> Result<Vec<LostRecord>> {
+        Ok(vec![])
+    }
+
     async fn half_applied(&self, _: Timestamp) -> Result<Vec<HalfApplied>> {
         let half = |payee, seconds, missing, unrecorded| {
             let position =

@@ -62,6 +62,10 @@ impl Source for Torn {
         Self
     }
 
+    async fn lost_records(&self, _: Timestamp) -> Result<Vec<LostRecord>> {
+        Ok(vec![])
+    }
+
     async fn half_applied(&self, _: Timestamp) -> Result<Vec<HalfApplied>> {
         let half = |seconds, missing, unrecorded, drawn| {
             let position = Position { timestamp: after(seconds), identity: refund(70, 6).identity };

@@ -1,7 +1,9 @@
 //! Reads of what wallets have held, and of their terms.
 
 use meridian_api::{Malformed, pb};
-use meridian_model::{Draw, OpenHold, Position, ReadAt, SettledBalance, WalletId, WalletState};
+use meridian_model::{
+    Draw, GroupId, LostRecord, OpenHold, Position, ReadAt, SettledBalance, WalletId, WalletState,
+};
 use meridian_time::Timestamp;
 
 use super::Client;
@@ -62,6 +64,26 @@ impl Client {
             to.ledger.draws(request).await
         });
         decoded(reply.await?.draws)
+    }
+
+    /// What a group remembers of operations that write-offs have taken, from a replica that has reached `at`.
+    pub async fn lost_records(
+        &self,
+        group: GroupId,
+        at: Timestamp,
+    ) -> Result<Vec<LostRecord>, Error> {
+        let (near, mut all) = (self.routes().to_read(0), Vec::<LostRecord>::new());
+        loop {
+            let (after, seen) = (all.last().map(|&it| it.into()), self.0.seen.nanos());
+            let request = pb::LostRecordsRequest { group, timestamp: at.as_nanos(), after, seen };
+            let page =
+                self.call(near, |mut to| async move { to.ledger.lost_records(request).await });
+            let page = page.await?;
+            all.extend(decoded::<_, LostRecord>(page.records)?);
+            if !page.has_more {
+                return Ok(all);
+            }
+        }
     }
 
     /// Gives the wallet's open holds to `each`, soonest to expire first. Returns the snapshot's timestamp.

@@ -226,6 +226,13 @@ impl pb::ledger_server::Ledger for StandIn {
         Err(Status::unimplemented("the stand-in keeps no draws"))
     }
 
+    async fn lost_records(
+        &self,
+        _: Request<pb::LostRecordsRequest>,
+    ) -> Answer<pb::LostRecordsReply> {
+        Err(Status::unimplemented("the stand-in loses nothing"))
+    }
+
     async fn holds(
         &self,
         _: Request<pb::HoldsRequest>,

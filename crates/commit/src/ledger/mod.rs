@@ -13,6 +13,7 @@ mod checks;
 mod digest;
 mod entry;
 mod events;
+mod lost;
 mod pairs;
 mod participant_votes;
 mod posting;

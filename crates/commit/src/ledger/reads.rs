@@ -122,6 +122,7 @@ impl<B: Book> Ledger<B> {
             Scan::Postings { since, from, after } => {
                 self.postings((since, at), (from, after), limit as usize)?
             }
+            Scan::Lost { after } => self.lost_records(after, limit as usize),
             Scan::Feed { after } => self.events(after, at, limit as usize)?,
             Scan::Statement { wallet, after: edge }
             | Scan::StatementBetween { wallet, before: edge, .. } => {

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_model::feed::Loss;
 use meridian_model::packing::{put_content, put_plan};
 use meridian_model::{
-    Action, Draw, DrawNote, Expiry, Identity, Leg, OpenHold, Plan, Position, Step, Terms, Verdict,
-    WalletId,
+    Action, Draw, DrawNote, Expiry, Identity, Leg, LostRecord, OpenHold, Plan, Position, Step,
+    Terms, Verdict, WalletId,
 };
 use meridian_protocol::ports::{Book, Decision, Tally};
 use meridian_time::{Span, Timestamp};
@@ -117,10 +117,12 @@ impl<B: Book> Ledger<B> {
             self.state.digests.decide(&decision);
             self.book.decide_packed(&decision);
             let half_applied = &mut self.state.agreement.half_applied;
-            match missing.iter().any(|leg| transfer.has_effect(leg)) {
-                false => half_applied.remove(&position.identity),
-                true => half_applied.insert(position.identity, position.timestamp),
-            };
+            if missing.iter().any(|leg| transfer.has_effect(leg)) {
+                half_applied.insert(position.identity, position.timestamp);
+            // A mark with an earlier timestamp is that of a lost transfer whose id was used again.
+            } else if half_applied.get(&position.identity) == Some(&position.timestamp) {
+                half_applied.remove(&position.identity);
+            }
         }
         Ok(())
     }
@@ -156,13 +158,33 @@ impl<B: Book> Ledger<B> {
             if self.book.decision(identity).or(Err("its book cannot be read"))?.is_none() {
                 agreement.half_applied.entry(identity).or_insert(timestamp);
             }
-            // So a backup of the new cluster looks for such transfers too.
-            if agreement.losses.is_empty() {
-                let after = timestamp - Span::NANOSECOND;
-                agreement.losses.push(Loss { after, group: self.group, term: 0 });
-            }
+            self.restore_loss(timestamp);
         }
         Ok(())
+    }
+
+    /// A draw or mark that the cluster remembered, although its postings and journal no longer gave it.
+    pub fn restore_lost(&mut self, lost: LostRecord) {
+        let agreement = &mut self.state.agreement;
+        match lost {
+            _ if self.sharding.group_of(lost.owner()) != self.group => return,
+            LostRecord::Draw { original, wallet, at, amount } => {
+                agreement.lost_draws.insert((original, wallet, at), amount);
+            }
+            LostRecord::Mark { identity, at } => {
+                agreement.half_applied.entry(identity).or_insert(at);
+            }
+            LostRecord::PostedLate { .. } => return,
+        }
+        self.restore_loss(lost.position().timestamp);
+    }
+
+    /// So a backup of the new cluster looks for what was lost too.
+    fn restore_loss(&mut self, at: Timestamp) {
+        let losses = &mut self.state.agreement.losses;
+        if losses.is_empty() {
+            losses.push(Loss { after: at - Span::NANOSECOND, group: self.group, term: 0 });
+        }
     }
 
     /// If the original's owner lacks its leg, its group counts the draw as lost, and the others keep their note.

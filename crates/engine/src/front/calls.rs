@@ -174,6 +174,7 @@ impl Call {
                             | (Rows::Postings(_), Scan::Postings { .. })
                             | (Rows::Holds(_), Scan::Holds { .. })
                             | (Rows::Draws(_), Scan::Draws { .. })
+                            | (Rows::Lost(_), Scan::Lost { .. })
                     )
                 };
                 is_of(scan) && page.next.is_none_or(is_of)

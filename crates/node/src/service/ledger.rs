@@ -198,6 +198,15 @@ impl pb::ledger_server::Ledger for Ledger {
             .map(Response::new)
     }
 
+    async fn lost_records(
+        &self,
+        call: Call<pb::LostRecordsRequest>,
+    ) -> Answer<pb::LostRecordsReply> {
+        let read =
+            super::wallets::lost_records(caller(&call), Deadline::of(&call), *call.get_ref());
+        read.await.map(Response::new)
+    }
+
     async fn holds(&self, call: Call<pb::HoldsRequest>) -> Answer<pb::HoldsReply> {
         let pb::HoldsRequest { wallet, at, seen, after } = *call.get_ref();
         let read = pb::BalancesRequest { wallets: vec![wallet], at, seen };

@@ -1,5 +1,5 @@
 //! `Wallets` and `Holds`. Each picks a timestamp as a read of balances would, and then reads at it.
-//! `SettledBalances` and `Draws` take one step.
+//! `SettledBalances`, `Draws` and `LostRecords` take one step.
 
 use meridian_api::pb;
 use meridian_model::limits::{PAGE_ROWS, SMALL_READ_WALLETS};
@@ -86,6 +86,26 @@ pub async fn draws(
         Reply::Page(page) => {
             let Rows::Draws(draws) = page.rows else { panic!("a page of draws has other rows") };
             Ok(pb::DrawsReply { draws: draws.into_iter().map(Into::into).collect() })
+        }
+        other => Err(failure(other)),
+    }
+}
+
+pub async fn lost_records(
+    caller: Caller,
+    deadline: Deadline,
+    pb::LostRecordsRequest { group, timestamp, after, seen }: pb::LostRecordsRequest,
+) -> Result<pb::LostRecordsReply, Status> {
+    let scan = Scan::Lost { after: after.map(TryInto::try_into).transpose()? };
+    let request =
+        Request::Scan { group, at: Timestamp::from_nanos(timestamp), scan, limit: PAGE_ROWS };
+    match caller.ask_within(request, deadline, seen).await {
+        Reply::Page(page) => {
+            let Rows::Lost(lost) = page.rows else {
+                panic!("a page of lost records has other rows")
+            };
+            let records = lost.into_iter().map(Into::into).collect();
+            Ok(pb::LostRecordsReply { records, has_more: page.next.is_some() })
         }
         other => Err(failure(other)),
     }

@@ -174,7 +174,11 @@ pub fn check(world: &World, ledger: &Ledger) -> Judgement {
                         .filter(|it| matches!(it.kind, feed::Kind::Decided { .. }))
                         .map(|it| it.position.identity)
                         .collect(),
-                    Rows::Balances(_) | Rows::Totals(_) | Rows::Holds(_) | Rows::Draws(_) => {
+                    Rows::Balances(_)
+                    | Rows::Totals(_)
+                    | Rows::Holds(_)
+                    | Rows::Draws(_)
+                    | Rows::Lost(_) => {
                         continue;
                     }
                 };
@@ -565,7 +569,7 @@ impl Judge<'_> {
                 }
                 Rows::Postings(rows)
             }
-            Scan::Draws { .. } => unreachable!("only a backup asks for draws"),
+            Scan::Draws { .. } | Scan::Lost { .. } => unreachable!("only a backup asks for these"),
             Scan::Feed { after } => {
                 let events = (self.ledger.events[group as usize].iter())
                     .filter(|it| it.position > after && it.position.timestamp <= at);

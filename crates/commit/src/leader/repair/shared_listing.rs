@@ -264,13 +264,9 @@ impl<B: Book> Leader<'_, B> {
         let is_it = |&identity: &_| {
             Tally::noted_by(Position { timestamp: at, identity }, original).key() == key
         };
-        let Some(identity) = late.iter().copied().find(is_it) else { return Ok(None) };
-        let owners = self.ledger.sharding.group_of(identity.owner);
-        let earlier = (owners, Position::end_of(Timestamp::ZERO))
-            ..(owners, Position { timestamp: at, identity });
-        let lost = self.ledger.state.agreement.unposted.range(earlier).map(|it| it.1);
-        let mut lost = lost.filter(|it| it.identity == identity).map(|it| it.timestamp);
-        Ok(lost.next().filter(|_| lost.next().is_none()))
+        let identity = late.iter().copied().find(is_it);
+        Ok(identity
+            .and_then(|identity| self.ledger.unposted_before(Position { timestamp: at, identity })))
     }
 
     /// All of them, since nothing says when the peer logged each.
