@@ -38,5 +38,5 @@ Fingerprints have balances, held money and terms, and none of those changes. The
 **The cost** is one tally for each hold that ends. [The notes](bugs/captures-lost-in-turn.md) cost more, and the two were measured together.
 
 ## What is left
-A hold that 0.4.0 voided has no end. If that void left a rest, [a later write-off](bugs/captures-lost-in-turn.md#what-is-left) can still make it capturable.
+A hold that 0.4.0 ended has no such tally. [The recount](repairs-of-old-data.md#draws-that-no-group-noted) finds its end in other ways.
 An end involves only the wallets that the hold's group takes to be undrawn, and its owner. A payer whose whole share went in a capture that its group lost must still void the hold itself.

@@ -55,10 +55,37 @@ The first design ended with the last page of postings. The model refuses that (`
 By reading, we also found that a resent draw which waits in the queue for its plan would hold up the page that names it, for as long as it is resent. No draw queues for a remote plan while a page is held up.
 A resend that an earlier release has paid twice stays so, and `audit --transfers` names it.
 
+## Draws that no group noted
+Earlier releases [made no note](bugs/captures-lost-in-turn.md) of a capture or void in the group that had all its debits. If the hold's group lost one, only the payer's count knew of it, and a second write-off could take that count back too.
+But the payer's tallies of a hold say what it released, and when. So after a loss, the hold's group asks every peer for those rows, which is the *recount* (`commit/src/leader/repair/recount.rs`, `models/recount.pml`).
+It logs the ones that it never posted as lost draws. They are keyed by timestamp, so one that a note or a journal has also given counts once. Only draws on holds from before the loss wait.
+A later loss that reaches back before the upgrade, or a disk that returns, starts the recount again. A restored group that lacks a leg of such a draw recounts too.
+
+| option | why not |
+|---|---|
+| Compare the two counts of each open hold, as was planned | If both write-offs came before the upgrade, the counts are 600 and 700 where 300 are left. Neither shows the other's loss. |
+| Write the missing notes during the scan of holds | Every cluster would log a record for each open hold with a draw, although few have had a write-off. |
+| List the tallies in every reconciling | A group would be read-only while its peers read all their holds. |
+| Make it the review's last part | A peer must first finish its own review, and two groups would wait for each other. |
+
+That order is needed because 0.3.0 posted legs late with no record. The peer's review tells it the timestamp by which others know such a draw. Without it the draw counts twice (`ANSWER_BEFORE_REVIEW`).
+
+**Old ends.** A void released only what was still reserved, so the hold's group could be left with a rest and no end. Counting the lost capture settles that hold. If the payer's group has lost the capture too, the end is found in one of three ways:
+- The hold's own tallies. A capture that keeps the rest credits just what it releases, so any difference between the two sums shows an end. That needs no scan.
+- A listed release that is larger than its debit.
+- The payer's group has then lost the end too. Its review names that, and its answer to the recount passes it on.
+
+The first plan for these was to read every journal since the first loss, which could take hours.
+The tests are in `sim/tests/commit/unnoted_draws.rs`. The simulator can now also write logs as 0.4.0 did, and the random search of three write-offs runs with an upgrade after any of them.
+
 ## What cannot be repaired
 A refund that 0.3.0 lost from both its owner's group and its original's has left plain postings, which name no original.
 Take two payments of 100 between the same wallets. In one run the first is refunded, and in the other the second, under the same id. After the write-off every disk is the same in both.
 To count it against either, or both, gives a wrong decline in one run. So `audit --transfers` names it, its resend says "half applied", and the runbook tells the operator to look it up.
+
+Nor can the end of a hold, in one case. A capture of 600 is lost by all its groups. The payer's own capture of the other 400 is then lost by the payer's group.
+In one run that capture was final, and in the other it kept the rest. The hold's group has the same postings and tallies in both, and no other group has anything.
+So the 600, which no wallet shows as paid, can be captured in both. The test compares the two runs. The captures that any group still has never exceed the hold.
 
 ## What is left
 An owner calls a transfer with a lost leg "confirmed" until the review reaches it, as it did before the upgrade. It cannot know that a peer has yet to ask.

@@ -36,6 +36,7 @@ The test is `a_written_off_disk_that_brings_back_a_leg_which_its_owner_has_lost_
 **The cost** is 12 bytes of a written-off group's checkpoints for each peer that has had a loss too. When such a disk does return, those groups are read-only until its group has listed all since their first loss.
 
 A disk that returned before 0.5.0 left no such record. [Relisting](../repairs-of-old-data.md#a-disk-that-returned) finds what it brought back.
+Earlier releases made no such notes either. [The recount](../repairs-of-old-data.md#draws-that-no-group-noted) finds those draws.
 
 ## A restore forgot a draw that had no posting left
 
@@ -54,7 +55,3 @@ A restore also dropped the mark of a lost transfer whose id had been used again.
 
 The tests are `a_restore_counts_a_refund_that_two_write_offs_took_from_all_its_groups`, its twin for the mark, and `backup/tests/faults/lost.rs`. The first two also back up and restore the restored cluster.
 **The cost** is one call to each group a minute, and only after a loss. A cluster that has such a draw from before 0.5.0 copies its ledger once more. Times in the old series are restored as 0.4.0 stored them.
-
-## What is left
-- Earlier releases made no such notes. So a hold whose group lost a capture under them is still open to a second write-off, until it expires. So is the rest that their void of it left.
-  The test is `known_bug_a_capture_that_an_old_release_lost_does_not_count_after_a_second_write_off`. A repair would have to compare the two counts of each open hold, after the review of every peer.

@@ -69,6 +69,18 @@ impl Original {
         self.has_ended = true;
     }
 
+    pub fn may_have_unrecorded_end(&self) -> bool {
+        self.expiry.is_some() && !self.drawn.is_empty() && !self.is_settled()
+    }
+
+    /// `total` is the wrapping sum of what the draws that have been counted took of all wallets. A capture that
+    /// keeps the rest credits just what it releases, so any difference shows a void or a final capture.
+    pub fn infer_end(&mut self, total: i64) {
+        let taken = self.debits().filter_map(|leg| self.drawn.get(&leg.wallet));
+        let released = taken.fold(0, |sum: i64, &it| sum.wrapping_add(it));
+        self.has_ended |= released != total.wrapping_sub(released);
+    }
+
     pub fn leg_count(&self) -> usize {
         self.legs.len()
     }

@@ -247,6 +247,11 @@ impl<B: Book> Leader<'_, B> {
                 Err(LookupError::Invalid(Invalid::FutureTimestamp { timestamp }))
             }
             Some((_, timestamp)) if self.may_lack_old_draws(timestamp) => Err(LookupError::NotYet),
+            Some((found, timestamp))
+                if found.expiry.is_some() && self.may_lack_unnoted_draws(timestamp) =>
+            {
+                Err(LookupError::NotYet)
+            }
             Some((found, timestamp)) => {
                 Ok(Some((found, Position { timestamp, identity: original })))
             }

@@ -225,6 +225,10 @@ impl Agreement {
     pub(super) fn await_peers(&mut self, peers: impl IntoIterator<Item = (GroupId, Timestamp)>) {
         for (peer, after) in peers {
             let after = self.repairs.unrelisted.remove(&peer).map_or(after, |it| it.min(after));
+            // What an earlier release prepared may be among what is lost, or has come back.
+            if self.repairs.begun.is_some_and(|(_, begun)| after < begun) {
+                self.repairs.unrecounted.insert(peer);
+            }
             self.awaited.entry(peer).and_modify(|it| *it = after.min(*it)).or_insert(after);
         }
         self.round += 1;
@@ -317,9 +321,13 @@ impl<B: Book> Ledger<B> {
             }
             AgreementRecord::Waived => agreement.is_waived = true,
             AgreementRecord::LostDraws(draws) => {
-                let rows =
-                    draws.into_iter().map(|(at, it)| ((it.original, it.wallet, at), it.amount));
-                agreement.lost_draws.extend(rows);
+                // Of those that list one draw, not all know its amount, or that it ended its hold.
+                for (at, draw) in draws {
+                    let key = (draw.original, draw.wallet, at);
+                    let known = agreement.lost_draws.entry(key).or_default();
+                    let end = (*known | draw.amount) & Draw::ENDS_HOLD;
+                    *known = draw.taken().max(*known & !Draw::ENDS_HOLD) | end;
+                }
             }
             AgreementRecord::Unposted { peer, lost } => {
                 agreement.unposted.extend(lost.into_iter().map(|it| (peer, it)));

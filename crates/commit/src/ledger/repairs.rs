@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Action, Draw, GroupId, Position, Transfer, WalletId};
+use meridian_model::{Action, Draw, GroupId, Identity, Position, Transfer, WalletId};
 use meridian_protocol::ports::{Book, Slot, TallyKey, TallyRange};
 use meridian_time::Timestamp;
 
@@ -24,6 +24,10 @@ pub enum RepairRecord {
     Reviewed { peer: GroupId, until: Option<Timestamp> },
     /// Each late posting of these transfers to this wallet has been logged.
     Searched { wallet: WalletId, transfers: Vec<Position> },
+    /// We have lost our legs of the voids or final captures that ended these holds, at these timestamps.
+    LostEnds(Vec<(Identity, Timestamp)>),
+    /// Each draw on our holds that we have lost, and that this peer's tallies show, is recorded.
+    Recounted { peer: GroupId, round: u64 },
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -36,6 +40,10 @@ pub struct Repairs {
     pub unreviewed: BTreeMap<GroupId, Timestamp>,
     /// The same for what a written-off disk of theirs may have brought back. None of them is `awaited` too.
     pub unrelisted: BTreeMap<GroupId, Timestamp>,
+    /// The peers that have yet to list what our holds released there around our losses.
+    pub unrecounted: BTreeSet<GroupId>,
+    /// See [`RepairRecord::LostEnds`].
+    pub lost_ends: BTreeMap<Identity, Timestamp>,
     searched: BTreeSet<(WalletId, Position)>,
 }
 
@@ -87,19 +95,26 @@ pub(super) fn old_draws(transfer: &Transfer) -> impl Iterator<Item = Draw> {
 impl<B: Book> Ledger<B> {
     pub(super) fn apply_repair(&mut self, record: RepairRecord) {
         let first_loss = self.state.agreement.first_loss();
-        let Agreement { repairs, awaited, .. } = &mut self.state.agreement;
+        let Agreement { repairs, awaited, losses, .. } = &mut self.state.agreement;
         match record {
             RepairRecord::Begun if repairs.begun.is_some() => {}
             RepairRecord::Begun => {
                 repairs.begun = Some((self.state.prepared.next_number(), self.state.closed));
                 let first = TallyRange::all_holds().keys.start;
                 repairs.unscanned = (self.book.wallets() > 0).then_some(first);
+                let peers = (0..self.sharding.groups).filter(|&peer| peer != self.group);
+                repairs.unrecounted = peers.clone().filter(|_| !losses.is_empty()).collect();
                 if let Some(after) = first_loss {
-                    let peers = (0..self.sharding.groups).filter(|&peer| peer != self.group);
                     repairs.unreviewed = peers.map(|peer| (peer, after)).collect();
                     repairs.unrelisted = repairs.unreviewed.clone();
                     let awaited = awaited.clone();
                     self.state.agreement.await_peers(awaited);
+                }
+            }
+            RepairRecord::LostEnds(ends) => repairs.lost_ends.extend(ends),
+            RepairRecord::Recounted { peer, round } => {
+                if round == self.state.agreement.round {
+                    self.state.agreement.repairs.unrecounted.remove(&peer);
                 }
             }
             RepairRecord::HoldsScanned { next } => repairs.unscanned = repairs.unscanned.and(next),
@@ -118,7 +133,7 @@ impl<B: Book> Ledger<B> {
 
 #[test]
 fn an_old_void_draws_what_it_drew_before_ends_were_recorded() {
-    use meridian_model::{Currency, Expiry, Identity, Kind, Leg, Plan, Step};
+    use meridian_model::{Currency, Expiry, Kind, Leg, Plan, Step};
     let (hold, currency) = (Identity { owner: 1, id: 1 }, Currency(*b"EUR"));
     let mut void = Transfer::of_kind(2, None, Kind::Void { hold }, None, "".into()).unwrap();
     let actions = [(1, Action::Release(0)), (2, Action::Release(7)), (3, Action::FORGO)];

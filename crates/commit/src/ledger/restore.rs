@@ -143,6 +143,10 @@ impl<B: Book> Ledger<B> {
             self.state.agreement.posted_late.insert((identity, timestamp));
         }
         for &(wallet, OpenHold { hold, amount, expiry }) in held {
+            // An earlier release made no note of this draw. With a loss, the hold's group recounts.
+            if amount < 0 && drawn.is_empty() && self.book.find(hold.owner).is_some() {
+                self.restore_loss(timestamp);
+            }
             let Some(slot) = self.book.find(wallet) else { continue };
             let action =
                 if amount > 0 { Action::Reserve(amount) } else { Action::Release(-amount) };

@@ -237,6 +237,12 @@ impl<B: Book> Ledger<B> {
             let Some(wallet) = next else { break };
             range.keys.start = Tally::Drawn { original: identity, wallet }.key();
         }
+        // An earlier release recorded no end.
+        if found.may_have_unrecorded_end()
+            && self.state.agreement.repairs.begun.is_some_and(|(_, begun)| timestamp <= begun)
+        {
+            found.infer_end(self.book.tally_sum(&TallyRange::drawn_from(placed))?);
+        }
         for draw in self.state.agreement.lost_draws_on(placed) {
             found.count(draw.wallet, draw.taken());
             if draw.ends_hold() {

@@ -364,4 +364,7 @@ pub enum Safeguard {
     /// Without it a group leaves the damage that release 0.3.0 left after a write-off. It releases what is not
     /// reserved, notes no draw or late posting, looks for no lost leg, and begins no repair.
     Aftermath,
+    /// Without it a group leaves the damage that release 0.4.0 left. It notes no draw on a hold if it has all the
+    /// debits, records no end of a hold, and begins no repair.
+    Repairs,
 }

@@ -48,6 +48,9 @@ pub enum AgreementMessage {
         lost: Vec<Position>,
     },
     ListedShared(SharedPage, LossTerms),
+    /// "What have our holds released of your wallets?"
+    Recount(Recount),
+    Recounted(RecountPage),
     /// "Have you posted these legs of a transfer that we have marked as half applied?"
     FindLegs(LegsQuestion),
     FoundLegs {
@@ -122,6 +125,8 @@ pub struct SharedPage {
     pub transfers: Vec<(Position, WalletId)>,
     /// What was confirmed of the asker's originals, and when.
     pub draws: Vec<ListedDraw>,
+    /// Those of the transfers that ended a hold, with that hold.
+    pub ends: Vec<(Position, Identity)>,
     /// The asker's transfers whose legs the lister has lost.
     pub unposted: Vec<Position>,
     pub next: SharedCursor,
@@ -133,6 +138,41 @@ pub struct ListedDraw {
     /// A note does not say.
     pub by: Option<Identity>,
     pub draw: Draw,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recount {
+    pub term: u64,
+    pub round: u64,
+    /// Only releases above the first of these, and up to the second, are wanted.
+    pub after: Timestamp,
+    pub until: Timestamp,
+    pub cursor: RecountCursor,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum RecountCursor {
+    Holds(TallyKey),
+    Ends(Identity),
+    End,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RecountPage {
+    pub asked: Recount,
+    pub releases: Vec<Release>,
+    /// The asker's holds of whose ends the lister has lost its legs, and when they ended.
+    pub ends: Vec<(Identity, Timestamp)>,
+    pub next: RecountCursor,
+}
+
+/// What a draw on the asker's hold has released of a wallet of the lister's.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Release {
+    pub at: Timestamp,
+    pub draw: Draw,
+    /// It is one of these.
+    pub by: Vec<Identity>,
 }
 
 impl AgreementMessage {
@@ -149,8 +189,8 @@ impl AgreementMessage {
                     && asked.after < Timestamp::MAX
                     && lost.iter().all(|it| is_ours(it.identity) && is_stamp(it.timestamp))
             }
-            Self::ListedShared(SharedPage { transfers, draws, unposted, .. }, _) => {
-                transfers.len().max(unposted.len()) <= LISTED_MAX
+            Self::ListedShared(SharedPage { transfers, draws, ends, unposted, .. }, _) => {
+                transfers.len().max(unposted.len()).max(ends.len()) <= LISTED_MAX
                     && unposted.iter().all(|it| is_ours(it.identity) && is_stamp(it.timestamp))
                     && transfers
                         .iter()
@@ -158,6 +198,14 @@ impl AgreementMessage {
                     && draws.iter().all(|it| {
                         is_ours(it.draw.original) && is_stamp(it.at) && it.draw.amount != 0
                     })
+            }
+            Self::Recounted(RecountPage { releases, ends, .. }) => {
+                let all = releases.iter().map(|it| (it.draw.original, it.at));
+                releases.len().max(ends.len()) <= LISTED_MAX
+                    && releases.iter().all(|it| it.draw.taken() != 0)
+                    && all
+                        .chain(ends.iter().copied())
+                        .all(|(hold, at)| is_ours(hold) && is_stamp(at))
             }
             Self::Reserved { hold, amounts } => {
                 is_ours(*hold)
@@ -170,6 +218,7 @@ impl AgreementMessage {
                     && legs.iter().all(|it| sharding.group_of(it.wallet) == recipient)
             }
             Self::FoundLegs { .. }
+            | Self::Recount(_)
             | Self::Compare(_)
             | Self::Compared(_)
             | Self::List(..)

@@ -29,4 +29,5 @@ mod several_write_offs;
 mod shop;
 mod stopped_payer;
 mod story;
+mod unnoted_draws;
 mod write_offs;

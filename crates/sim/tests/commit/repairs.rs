@@ -10,8 +10,16 @@ use crate::shop::{PAYERS, SHOPS, Shop};
 use crate::story::{Ending, MOMENT, SECOND, Story};
 use crate::write_offs::{is_called_whole, pay_beside_a_late_copy};
 
-fn old_story(seed: u64) -> Result<Story, Violation> {
-    let without = Some(Safeguard::Engine(meridian_engine::Safeguard::Aftermath));
+pub fn old_story(seed: u64) -> Result<Story, Violation> {
+    story_without(meridian_engine::Safeguard::Aftermath, seed)
+}
+
+pub fn story_of_release_0_4(seed: u64) -> Result<Story, Violation> {
+    story_without(meridian_engine::Safeguard::Repairs, seed)
+}
+
+fn story_without(safeguard: meridian_engine::Safeguard, seed: u64) -> Result<Story, Violation> {
+    let without = Some(Safeguard::Engine(safeguard));
     let shape = Shape { nodes: 9, groups: 3, ..Shape::default() };
     Story::begin_in(shape, seed, Options { without, ..Options::default() })
 }
@@ -21,7 +29,7 @@ fn old_shop() -> Result<Shop, Violation> {
 }
 
 /// It returns as soon as every group has a leader.
-fn restart(story: &mut Story) -> Ending {
+pub fn restart(story: &mut Story) -> Ending {
     story.wait(SECOND)?;
     story.stop(&Vec::from_iter(story.world.node_ids()));
     story.world.put_safeguard_back();
@@ -29,14 +37,14 @@ fn restart(story: &mut Story) -> Ending {
     await_leaders(story)
 }
 
-fn await_leaders(story: &mut Story) -> Ending {
+pub fn await_leaders(story: &mut Story) -> Ending {
     while (0..3).any(|group| story.world.leader_of(group).is_none()) {
         story.wait(MOMENT)?;
     }
     Ok(())
 }
 
-fn upgrade(story: &mut Story) -> Ending {
+pub fn upgrade(story: &mut Story) -> Ending {
     restart(story)?;
     story.wait(SECOND * 15)
 }
@@ -363,19 +371,6 @@ fn a_refund_that_an_old_release_lost_with_its_record_stays_listed_as_half_applie
     assert_eq!(it.story.repeat(lost), it.story.half_applied(lost));
     it.confirms(whole(&it, other));
     Ok(())
-}
-
-/// Earlier releases did not note a capture in the group that has all its debits.
-#[test]
-#[should_panic(expected = "the captures exceed their hold")]
-fn known_bug_a_capture_that_an_old_release_lost_does_not_count_after_a_second_write_off() {
-    let mut it = old_shop().unwrap();
-    let hold = it.hold(1_000);
-    it.lose(SHOPS, |it| it.confirms(capture(hold, &it.legs(300), true))).unwrap();
-    upgrade(&mut it.story).unwrap();
-    it.lose(PAYERS, |it| it.confirms(capture(hold, &it.legs(400), true))).unwrap();
-    let reason = it.reason(it.shop, capture(hold, &it.legs(301), true));
-    assert!(reason.is_some(), "the captures exceed their hold");
 }
 
 /// One write-off takes a payment from both its groups. Then a disk with the payee's leg is the survivor of another.

@@ -9,6 +9,7 @@ use meridian_sim::{Fault, Loss, Violation};
 use meridian_time::Timestamp;
 
 use crate::operations::{capture, hold, pay, refund};
+use crate::repairs::{story_of_release_0_4, upgrade};
 use crate::story::{Ending, SECOND, Story};
 
 type Legs = Vec<(WalletId, i64)>;
@@ -30,6 +31,8 @@ struct Search {
     wallets: Vec<WalletId>,
     originals: Vec<Original>,
     lost: BTreeSet<Identity>,
+    /// Release 0.4.0 runs, and its answers are not judged.
+    is_old: bool,
     /// What happened, for a failure's message.
     told: Vec<String>,
 }
@@ -85,7 +88,7 @@ impl Search {
 
     #[track_caller]
     fn require(&self, is_true: bool, otherwise: &str) {
-        assert!(is_true, "{otherwise}:\n{}", self.told.join("\n"));
+        assert!(is_true || self.is_old, "{otherwise}:\n{}", self.told.join("\n"));
     }
 
     /// One or two payers pay one payee 10 each.
@@ -185,13 +188,15 @@ impl Search {
     }
 }
 
-fn search(seed: u64, disks_return: bool) -> Ending {
-    let mut story = Story::begin(seed)?;
+/// The first `old_rounds` of the three are played by release 0.4.0.
+fn search(seed: u64, disks_return: bool, old_rounds: u64) -> Ending {
+    let is_old = old_rounds > 0;
+    let mut story = if is_old { story_of_release_0_4(seed)? } else { Story::begin(seed)? };
     let wallets = (0..3).flat_map(|group| story.open(group, [100_000; 2])).collect();
     let (originals, told) = (vec![], vec![format!("seed {seed}")]);
     let mut it =
-        Search { story, dice: seed << 32, wallets, originals, lost: BTreeSet::new(), told };
-    for _ in 0..3 {
+        Search { story, dice: seed << 32, wallets, originals, lost: BTreeSet::new(), is_old, told };
+    for round in 1..=3 {
         it.work();
         it.story.wait(SECOND)?;
         let groups = it.lose_work()?;
@@ -203,6 +208,12 @@ fn search(seed: u64, disks_return: bool) -> Ending {
             it.story.world.inject(Fault::Start { node: first, loss: Loss::SinceBackup });
             it.told.push("a written-off disk returns".into());
             it.write_off(&[second, third], &groups[..1])?;
+        }
+        if round == old_rounds {
+            it.work();
+            it.told.push("the cluster is upgraded".into());
+            upgrade(&mut it.story)?;
+            it.is_old = false;
         }
     }
     (0..3).for_each(|_| it.work());
@@ -218,10 +229,15 @@ fn seeds() -> std::ops::Range<u64> {
 
 #[test]
 fn draws_keep_their_rules_through_three_write_offs() -> Ending {
-    seeds().try_for_each(|seed| search(seed, false))
+    seeds().try_for_each(|seed| search(seed, false, 0))
 }
 
 #[test]
 fn draws_keep_their_rules_although_written_off_disks_return() -> Ending {
-    seeds().try_for_each(|seed| search(seed, true))
+    seeds().try_for_each(|seed| search(seed, true, 0))
+}
+
+#[test]
+fn draws_keep_their_rules_after_the_write_offs_of_an_earlier_release() -> Ending {
+    seeds().try_for_each(|seed| search(seed, seed % 2 == 0, 1 + seed % 3))
 }

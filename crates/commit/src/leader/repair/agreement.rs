@@ -19,7 +19,8 @@ use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_gone_back;
 use meridian_protocol::wire::{
-    AgreementMessage, LedgerMessage, LegsQuestion, Listing, RestartCheck, SharedPage, Sum,
+    AgreementMessage, LedgerMessage, LegsQuestion, Listing, Recount, RecountPage, RestartCheck,
+    SharedPage, Sum,
 };
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
@@ -52,6 +53,8 @@ pub enum AgreementStep {
     List(Endpoint, GroupId, Listing),
     ListShared(GroupId, Asker),
     JudgeShared(GroupId, SharedPage),
+    Recount(Endpoint, GroupId, Recount),
+    JudgeRecount(GroupId, RecountPage),
     FindLegs(Endpoint, GroupId, LegsQuestion),
     Tell(GroupId, AgreementMessage),
     Nothing,
@@ -127,6 +130,7 @@ impl<B: Book> Leader<'_, B> {
         }
         self.ask_for_lists();
         self.review_old_losses();
+        self.ask_for_recounts();
         self.close_if_long_idle();
         if self.has_usable_sums() {
             let present =
@@ -179,6 +183,8 @@ impl<B: Book> Leader<'_, B> {
                 self.hear_of_losses(peer, losses, true);
                 self.receive_shared(peer, page)
             }
+            AgreementMessage::Recount(asked) => self.recount_once_confirmed(from, peer, asked),
+            AgreementMessage::Recounted(ref page) => self.receive_recount(peer, page),
             AgreementMessage::FindLegs(ref asked) => {
                 self.close_then(Timestamp::ZERO, AgreementStep::FindLegs(from, peer, asked.clone()))
             }
@@ -200,6 +206,10 @@ impl<B: Book> Leader<'_, B> {
                 _ = self.leadership.repair.shared_listings.insert(peer, asker)
             }
             AgreementStep::JudgeShared(peer, page) => _ = self.judge_shared(peer, &page),
+            AgreementStep::Recount(to, peer, asked) => {
+                _ = self.leadership.repair.recounts.askers.insert(peer, (to, asked))
+            }
+            AgreementStep::JudgeRecount(peer, page) => _ = self.judge_recount(peer, &page),
             AgreementStep::FindLegs(to, peer, asked) => self.tell_of_legs(to, peer, &asked),
             AgreementStep::Tell(peer, message) => {
                 let message = self.agreement_message(message);

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use meridian_model::GroupId;
-use meridian_protocol::ports::{Book, Safeguard};
+use meridian_protocol::ports::Book;
 use meridian_protocol::wire::{Listing, LossTerms};
 
 use super::Leader;
@@ -40,7 +40,7 @@ impl<B: Book> Leader<'_, B> {
         let agreement = &self.ledger.state.agreement;
         agreement.repairs.begun.is_none()
             && agreement.first_loss().is_some()
-            && self.lane.turn.keeps(Safeguard::Aftermath)
+            && self.makes_repairs()
     }
 
     pub(super) fn must_relist(&self, peer: GroupId) -> bool {
@@ -59,7 +59,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// Before anything else is logged because of the message that has these `losses`.
     pub(super) fn hear_of_losses(&mut self, peer: GroupId, losses: &[u64], is_answer: bool) {
-        if !self.lane.turn.keeps(Safeguard::Aftermath) {
+        if !self.makes_repairs() {
             return;
         }
         let known = self.last_loss_of(peer);

@@ -59,6 +59,7 @@ impl<B: Book> Leader<'_, B> {
     pub fn send_lists(&mut self, budget: &mut usize) {
         self.send_posted_lists(budget);
         self.send_shared_lists(budget);
+        self.send_recounts(budget);
         self.read_for_repairs(budget);
     }
 

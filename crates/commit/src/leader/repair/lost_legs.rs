@@ -21,7 +21,7 @@ use meridian_time::{Span, Timestamp};
 
 use super::Leader;
 use super::agreement::{AgreementStep, PATIENCE};
-use crate::ledger::{AgreementRecord, Body};
+use crate::ledger::{AgreementRecord, Body, RepairRecord};
 
 /// By the group that is being asked.
 pub type SharedQuestions = BTreeMap<GroupId, SharedQuestion>;
@@ -111,6 +111,11 @@ impl<B: Book> Leader<'_, B> {
         if !torn.is_empty() {
             self.leadership.log_agreement(AgreementRecord::HalfApplied(torn));
         }
+        let ends = page.ends.iter().filter(|it| lost.binary_search(&it.0).is_ok());
+        let ends = Vec::from_iter(ends.map(|&(by, hold)| (hold, by.timestamp)));
+        if !ends.is_empty() && self.makes_repairs() {
+            self.leadership.log_repair(RepairRecord::LostEnds(ends));
+        }
         if !lost.is_empty() {
             self.leadership.log_agreement(AgreementRecord::Unposted { peer, lost: lost.clone() });
         }
@@ -161,7 +166,11 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// None if the book cannot be read now.
-    fn postings_at(&self, wallet: WalletId, at: Timestamp) -> Option<Vec<StatementLine>> {
+    pub(super) fn postings_at(
+        &self,
+        wallet: WalletId,
+        at: Timestamp,
+    ) -> Option<Vec<StatementLine>> {
         let Some(slot) = self.ledger.book.find(wallet) else { return Some(vec![]) };
         // All that share a timestamp were open together.
         let before = Position::end_of(at - Span::NANOSECOND);

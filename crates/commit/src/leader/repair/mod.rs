@@ -9,6 +9,7 @@ mod lost_legs;
 mod lost_votes;
 mod marked;
 mod reconcile;
+mod recount;
 mod repairs;
 pub(super) mod restart_check;
 mod shared_listing;
@@ -24,6 +25,7 @@ use histories::PeerLosses;
 use listing::Listings;
 use marked::MarkedRequests;
 use reconcile::Lists;
+use recount::Recounts;
 use repairs::Repairing;
 use restart_check::RestartChecks;
 use shared_listing::SharedListings;
@@ -40,6 +42,7 @@ pub struct Repair {
     shared_listings: SharedListings,
     marked: MarkedRequests,
     repairing: Repairing,
+    recounts: Recounts,
     peer_losses: PeerLosses,
 }
 
@@ -55,6 +58,7 @@ impl Repair {
             shared_listings: SharedListings::new(),
             marked: MarkedRequests::new(),
             repairing: Repairing::default(),
+            recounts: Recounts::default(),
             peer_losses: PeerLosses::new(),
         }
     }

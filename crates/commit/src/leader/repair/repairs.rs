@@ -5,6 +5,7 @@
 //! - The *review* repeats the [second half of reconciling](super::lost_legs) for old losses, which may not have had
 //!   one. Only draws on originals from before those losses wait for it.
 //! - [*Relisting*](super::histories) comes before it, and finds what a peer's written-off disk has brought back.
+//! - The [*recount*](super::recount) follows it, and finds the lost draws on holds that no group noted.
 //! - A *search* reads a wallet's history for legs that were posted late and not logged. It begins when such a leg
 //!   is first missed, and only the answer about that transfer waits for it.
 //!
@@ -26,7 +27,7 @@ use crate::ledger::{AgreementRecord, RepairRecord};
 
 const PAGE_ROWS: usize = 1_024;
 /// What a row takes of [`LISTING_PER_TICK`](crate::leader::LISTING_PER_TICK). So a lane reads four pages in a tick.
-const ROW: usize = 64;
+pub(super) const ROW: usize = 64;
 const OVERRELEASED: &str = "an earlier release freed more than a hold reserved, so held money may have been \
                             spent: the runbook says how to check, under \"Repairs after an upgrade\"";
 const REVIEWED: &str =
@@ -55,17 +56,20 @@ struct LateSearch {
 }
 
 impl Leadership {
-    fn log_repair(&mut self, record: RepairRecord) {
+    pub(super) fn log_repair(&mut self, record: RepairRecord) {
         self.log_agreement(AgreementRecord::Repair(record));
     }
 }
 
 impl<B: Book> Leader<'_, B> {
+    /// False only in the simulator, which so writes logs as earlier releases did.
+    pub(super) fn makes_repairs(&self) -> bool {
+        self.lane.turn.keeps(Safeguard::Aftermath) && self.lane.turn.keeps(Safeguard::Repairs)
+    }
+
     /// Before the tenure's first Prepare.
     pub(crate) fn begin_repairs(&mut self) {
-        if self.ledger.state.agreement.repairs.begun.is_none()
-            && self.lane.turn.keeps(Safeguard::Aftermath)
-        {
+        if self.ledger.state.agreement.repairs.begun.is_none() && self.makes_repairs() {
             self.leadership.log_repair(RepairRecord::Begun);
         }
     }
@@ -114,7 +118,7 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn has_searched(&mut self, wallet: WalletId, transfer: Position) -> bool {
         let is_needed = self.ledger.state.agreement.repairs.must_search(wallet, transfer)
             && self.ledger.book.find(wallet).is_some()
-            && self.lane.turn.keeps(Safeguard::Aftermath);
+            && self.makes_repairs();
         let wanted = &mut self.leadership.repair.repairing.wanted;
         if is_needed && (wanted.len() < LISTED_MAX || wanted.contains_key(&wallet)) {
             let transfers = wanted.entry(wallet).or_default();
@@ -207,7 +211,7 @@ impl<B: Book> Leader<'_, B> {
         let repairs = &self.ledger.state.agreement.repairs;
         let is_due = match repairs.begun {
             Some((_, begun)) => original <= begun && !repairs.unreviewed.is_empty(),
-            None => self.lane.turn.keeps(Safeguard::Aftermath),
+            None => self.makes_repairs(),
         };
         is_due && self.lost_until().is_some_and(|until| original < until)
     }

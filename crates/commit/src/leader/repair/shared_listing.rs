@@ -45,8 +45,18 @@ impl<B: Book> Leader<'_, B> {
         let draw =
             plan.draw.as_ref().filter(|it| it.needs_note(self.group(), self.ledger.sharding))?;
         let amounts = meridian_money::draws(draw).map(|it| (it.wallet, it.amount)).collect();
-        let original = draw.original().filter(|_| self.lane.turn.keeps(Safeguard::Aftermath))?;
+        let original = draw.original().filter(|_| self.makes_repairs() || self.was_noted(draw))?;
         Some(DrawNote { original, amounts })
+    }
+
+    /// By the earlier release that the simulator plays.
+    #[cold]
+    fn was_noted(&self, draw: &Transfer) -> bool {
+        let is_refund = draw.operation.as_ref().is_some_and(|it| it.plan.hold.is_none());
+        let mut debits = draw.legs.iter().filter(|leg| leg.change < 0);
+        self.lane.turn.keeps(Safeguard::Aftermath)
+            && (is_refund
+                || debits.any(|leg| self.ledger.sharding.group_of(leg.wallet) != self.group()))
     }
 
     pub(crate) fn groups_that_note(&self, draw: &Transfer) -> usize {
@@ -98,6 +108,7 @@ impl<B: Book> Leader<'_, B> {
                 asked,
                 transfers: vec![],
                 draws: vec![],
+                ends: vec![],
                 unposted: vec![],
                 next: SharedCursor::End,
             };
@@ -167,8 +178,12 @@ impl<B: Book> Leader<'_, B> {
     ) -> SharedCursor {
         for &(position, ref decision) in &journal.decisions {
             if after < position && decision.outcome.verdict == Verdict::Confirmed {
-                page.transfers
-                    .extend(self.wallet_in(peer, &decision.transfer).map(|it| (position, it)));
+                if let Some(wallet) = self.wallet_in(peer, &decision.transfer) {
+                    page.transfers.push((position, wallet));
+                    let ended =
+                        decision.transfer.original().filter(|_| decision.transfer.ends_hold());
+                    page.ends.extend(ended.map(|hold| (position, hold)));
+                }
                 if let Some(original) = decision.transfer.original()
                     && self.ledger.sharding.group_of(original.owner) == peer
                 {
