@@ -46,7 +46,7 @@ pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
 const MESSAGE_BYTES_FULL: usize = 256 << 10;
 
 /// The operations in one batch, and their legs. They decode to many times their size.
-const BATCH_OPERATIONS_MAX: usize = 4_096;
+pub const BATCH_OPERATIONS_MAX: usize = 4_096;
 const BATCH_OPERATION_LEGS_MAX: usize = 16_384;
 
 /// The wallets that one `OpenWallets` call may name, which bounds its memory and its duration.

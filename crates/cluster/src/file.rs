@@ -410,6 +410,13 @@ impl ClusterFile {
         self.secrets.as_ref().map(|folder| Secrets::in_folder(self.locate(folder)))
     }
 
+    /// The base URL of a node's API in JSON. On loopback no network sees a token, so it needs no TLS.
+    pub fn http_api(&self, node: &Node) -> String {
+        let is_local = node.api.host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
+        let scheme = if is_local || self.secrets.is_none() { "http" } else { "https" };
+        format!("{scheme}://{}", node.api)
+    }
+
     /// The socket to listen on for `advertised`, given its process's `bind`. Every listener gets
     /// its address here, so that none is exposed without keys unless the operator said so, in the
     /// file or by the `insecure` flag.

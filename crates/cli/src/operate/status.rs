@@ -91,6 +91,8 @@ struct Report {
 struct NodeReport {
     name: String,
     region: u16,
+    /// The base URL of its API in JSON.
+    http_api: String,
     /// Known if the node answers or is on this host.
     pid: Option<u32>,
     data_dir: PathBuf,
@@ -209,6 +211,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         let known = NodeReport {
             name: node.name.clone(),
             region: node.region,
+            http_api: cluster.http_api(node),
             pid: pid(&node.name),
             data_dir: cluster.locate(&node.data_dir),
             retired: node.retired.is_some(),

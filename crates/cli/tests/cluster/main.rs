@@ -31,6 +31,7 @@ mod half_applied;
 mod harness;
 mod healing;
 mod hosts;
+mod http;
 mod import;
 mod late_legs;
 mod ledger;

@@ -32,7 +32,7 @@ pub struct PeerTls {
 /// All that a node makes of its files.
 pub struct NodeKeys {
     pub peer: PeerTls,
-    /// For the gRPC port. Clients show tokens, and other nodes their certificates.
+    /// For the API port. Clients show tokens, and other nodes their certificates.
     pub api: Arc<ServerConfig>,
     /// It asks for no certificate, or browsers would ask their users for one.
     pub http: Arc<ServerConfig>,
@@ -192,18 +192,21 @@ impl Secrets {
         self.check_tag(node)?;
         let name = &node.name;
         let (chain, key) = self.identity(name)?;
-        let serving = |verifier, protocol: &[u8]| {
+        let serving = |verifier, protocols: &[&[u8]]| {
             let builder = server_builder().with_client_cert_verifier(verifier);
             let config = builder.with_single_cert(chain.clone(), key.clone_key());
             let mut config = config.map_err(|it| self.unusable(&format!("{name}.key"), it))?;
-            config.alpn_protocols = vec![protocol.to_vec()];
+            config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
             Ok(Arc::new(config))
         };
         let nodes = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
         let nodes = nodes.clear_root_hint_subjects().allow_unauthenticated().build();
         Ok(NodeKeys {
-            api: serving(nodes.map_err(|error| self.unusable("ca.pem", error))?, b"h2")?,
-            http: serving(WebPkiClientVerifier::no_client_auth(), b"http/1.1")?,
+            api: serving(
+                nodes.map_err(|error| self.unusable("ca.pem", error))?,
+                &[b"h2", b"http/1.1"],
+            )?,
+            http: serving(WebPkiClientVerifier::no_client_auth(), &[b"http/1.1"])?,
             peer: self.peer_tls(name)?,
             trust: self.trust(name)?,
             signer: self.node_signer(name)?,

@@ -5,7 +5,6 @@
 //! network in the clear, only a caller on this host may leave out TLS.
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use base64::Engine;
@@ -23,12 +22,10 @@ use super::backup::BackupWatch;
 use super::console::{self, Console};
 use super::metrics;
 use crate::Node;
-use crate::port::{self, Accepted, Place, Socket};
+use crate::port::{self, Accepted, Place, Socket, exposes_token};
 
 /// Of a request's head, and of answers that wait to be sent.
 const BUFFER_BYTES: usize = 32 << 10;
-/// The first byte of a TLS handshake, and of no HTTP request.
-const TLS_HANDSHAKE: u8 = 0x16;
 const TEXT: &str = "text/plain; charset=utf-8";
 
 type Response = hyper::Response<Bytes>;
@@ -58,11 +55,10 @@ pub async fn listen(node: Arc<Node>, listener: TcpListener, backup: Option<Locat
 }
 
 impl Site {
-    async fn serve(&self, mut socket: Socket, place: &Arc<Place>) -> anyhow::Result<()> {
-        let first = socket.first_byte().await?;
-        let tls = self.node.keys().filter(|_| first == TLS_HANDSHAKE).map(|it| it.http.clone());
-        let exposed = exposes_token(self.node.keys.is_some(), tls.is_some(), place.address);
-        let connection = TokioIo::new(port::secure(socket, tls).await?.0);
+    async fn serve(&self, socket: Socket, place: &Arc<Place>) -> anyhow::Result<()> {
+        let secured = port::secure(socket, self.node.keys().map(|it| it.http.clone())).await?;
+        let exposed = exposes_token(self.node.keys.is_some(), secured.is_encrypted, place.address);
+        let connection = TokioIo::new(secured.connection);
         let service = hyper::service::service_fn(|request| async move {
             let response = match request.uri().path() {
                 "/livez" => respond(StatusCode::OK, TEXT, "alive\n"),
@@ -120,11 +116,6 @@ impl Site {
     }
 }
 
-/// Whether to turn `caller` away, rather than ask it for a token that a network would see.
-fn exposes_token(has_keys: bool, encrypted: bool, caller: SocketAddr) -> bool {
-    has_keys && !encrypted && !caller.ip().to_canonical().is_loopback()
-}
-
 fn token_of(authorization: &HeaderValue) -> Option<Vec<u8>> {
     match authorization.to_str().ok()?.split_once(' ')? {
         ("Bearer", token) => Some(token.into()),
@@ -145,22 +136,4 @@ fn respond(status: StatusCode, content_type: &'static str, body: impl Into<Bytes
         .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
         .body(body.into())
         .expect("the headers are constants")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn with_keys_only_this_host_may_speak_plain_http() {
-        for caller in ["127.0.0.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
-            assert!(!exposes_token(true, false, caller.parse().unwrap()), "{caller}");
-        }
-        for caller in ["192.0.2.1:1", "[2001:db8::1]:1", "[::ffff:192.0.2.1]:1"] {
-            let caller = caller.parse().unwrap();
-            assert!(exposes_token(true, false, caller), "{caller}");
-            assert!(!exposes_token(true, true, caller), "{caller} with TLS");
-            assert!(!exposes_token(false, false, caller), "{caller} with no token to expose");
-        }
-    }
 }

@@ -35,7 +35,7 @@ use places::{Key, Places};
 pub use places::{TokenId, heaviest};
 pub use refusals::Refusals;
 use screen::{Fingerprint, Queued, Screen};
-pub use socket::{Connection, Socket, adopt, buffered, secure};
+pub use socket::{Connection, Socket, adopt, buffered, exposes_token, secure};
 use turns::{Origin, Stage, Turns};
 use usage::Usage;
 

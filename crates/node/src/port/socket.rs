@@ -1,6 +1,7 @@
 //! An accepted socket, which keeps a stranger to its limits and tells its place what passes.
 
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -36,18 +37,34 @@ pub fn buffered<S: AsyncRead>(socket: S) -> BufReader<S> {
     BufReader::with_capacity(BUFFER_BYTES, socket)
 }
 
-/// The server's side of a client's connection.
-/// Also returns the node that the caller has proved to be, if any.
-pub async fn secure(
-    mut socket: Socket,
-    tls: Option<Arc<ServerConfig>>,
-) -> io::Result<(Connection, Option<meridian_model::NodeId>)> {
-    let Some(tls) = tls else { return Ok((Box::new(socket), None)) };
-    socket.first_byte().await?;
+pub struct Secured {
+    pub connection: Connection,
+    pub is_encrypted: bool,
+    pub is_http2: bool,
+    /// The node that the caller has proved to be, if any.
+    pub node: Option<meridian_model::NodeId>,
+}
+
+/// The server's side of a client's connection. Where there are keys, only HTTP/1 may leave out TLS.
+pub async fn secure(mut socket: Socket, tls: Option<Arc<ServerConfig>>) -> io::Result<Secured> {
+    let mut start = [0; 2];
+    socket.stream()?.peek(&mut start).await?;
+    // HTTP/1 begins with its method, and HTTP/2 with `PRI`.
+    let is_http1 = start[0].is_ascii_uppercase() && !matches!(start, [b'P', b'R' | 0]);
+    let Some(tls) = tls.filter(|_| !is_http1) else {
+        let connection = Box::new(socket);
+        return Ok(Secured { connection, is_encrypted: false, is_http2: !is_http1, node: None });
+    };
     let stream = TlsAcceptor::from(tls).accept(socket).await?;
-    let chain = stream.get_ref().1.peer_certificates();
-    let node = chain.and_then(meridian_cluster::PeerTls::identify);
-    Ok((Box::new(stream), node))
+    let session = stream.get_ref().1;
+    let node = session.peer_certificates().and_then(meridian_cluster::PeerTls::identify);
+    let is_http2 = session.alpn_protocol() == Some(b"h2");
+    Ok(Secured { connection: Box::new(stream), is_encrypted: true, is_http2, node })
+}
+
+/// Whether to turn `caller` away, rather than ask it for a token that a network would see.
+pub fn exposes_token(has_keys: bool, encrypted: bool, caller: SocketAddr) -> bool {
+    has_keys && !encrypted && !caller.ip().to_canonical().is_loopback()
 }
 
 /// Must be called within the runtime that is to accept.
@@ -229,5 +246,23 @@ impl AsyncWrite for Socket {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         self.stream()?.poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn with_keys_only_this_host_may_speak_plain_http() {
+        for caller in ["127.0.0.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
+            assert!(!exposes_token(true, false, caller.parse().unwrap()), "{caller}");
+        }
+        for caller in ["192.0.2.1:1", "[2001:db8::1]:1", "[::ffff:192.0.2.1]:1"] {
+            let caller = caller.parse().unwrap();
+            assert!(exposes_token(true, false, caller), "{caller}");
+            assert!(!exposes_token(true, true, caller), "{caller} with TLS");
+            assert!(!exposes_token(false, false, caller), "{caller} with no token to expose");
+        }
     }
 }

@@ -6,57 +6,38 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hyper::Request;
-use hyper::service::Service;
-use meridian_api::status_of;
-use meridian_cluster::{NodeKeys, Role};
+use meridian_cluster::Role;
 use meridian_http2::{Request as Body, Reset, StreamId};
-use meridian_model::limits::{CALL_BYTES, Limit, MESSAGE_TIME, SHORT_CALL_BYTES};
-use meridian_model::{NodeId, Refusal};
+use meridian_model::limits::{MESSAGE_TIME, SHORT_CALL_BYTES};
 use tonic::Status;
-use tracing::Instrument;
 
-use super::access::Permit;
 use super::bodies::{Inbound, Outbound};
-use super::deadline::Deadline;
+use super::gate::{Admitted, Gate, check_room};
 use super::head::{Head, slim_request};
-use super::meters::{Caller, Queues};
+use super::json;
 use super::methods::Rules;
 use super::session::{Incoming, Outgoing, Session};
-use super::unary::{self, Method, Waiting};
-use super::{Api, tell_if_sick};
-use crate::port::{Charge, Place};
-
-/// A node that has shown its certificate, and the keys by which that was checked.
-pub type Certified = (NodeId, Arc<NodeKeys>);
+use super::unary::{self, Method, Respond, Waiting};
 
 pub(super) struct Calls {
-    pub api: Arc<Api>,
+    pub gate: Arc<Gate>,
     pub session: Arc<Session>,
-    peer: Option<Certified>,
-    queues: Arc<Queues>,
     /// Calls that may yet prove short, until their message has come. The oldest is first.
     awaited: BTreeMap<StreamId, (Method, Admitted)>,
 }
 
-/// A call whose message has not been read.
-struct Admitted {
-    permit: Arc<Permit>,
-    deadline: Deadline,
-    charge: Charge,
-    /// What it takes on the long way, before it has any message.
-    long_bytes: usize,
-}
-
 impl Calls {
-    pub fn new(api: Arc<Api>, place: Arc<Place>, peer: Option<Certified>) -> Self {
-        let session = Session::new(place);
-        Self { api, session, peer, queues: Arc::default(), awaited: BTreeMap::new() }
+    pub fn new(gate: Arc<Gate>) -> Self {
+        Self { session: Session::new(gate.place.clone()), gate, awaited: BTreeMap::new() }
     }
 
     pub fn begin(&mut self, id: StreamId, head: &Head) {
         let path = head.path();
+        if json::is_for(head) {
+            return json::http2::begin(&self.gate, &self.session, id, head);
+        }
         let rules = Rules::at(path);
-        let mut call = match self.admit(head, path, &rules) {
+        let mut call = match self.gate.admit(head, path, &rules) {
             Ok(admitted) => admitted,
             Err(status) => return self.session.refuse(id, status),
         };
@@ -79,7 +60,7 @@ impl Calls {
 
     /// Of calls that begin together, a client sends all the headers first. So it may have to wait.
     fn go_short(&mut self, id: StreamId, method: Method, call: Admitted) {
-        let desk = self.api.desk_of(&self.session.place);
+        let desk = self.gate.api.desk_of(&self.session.place);
         let mut state = self.session.state.lock();
         let request = match state.http.peek(id, unary::BYTES_MAX) {
             Ok(Body::Whole(message)) => method.decode_for(&call.permit, message),
@@ -92,7 +73,7 @@ impl Calls {
         {
             state.http.stop_reading(id);
             drop(state);
-            let respond = Outgoing(self.session.clone(), id);
+            let respond = Respond::Stream(Outgoing(self.session.clone(), id));
             let (token, charge) = (call.permit.id, call.charge);
             desk.leave(request, millis_left, Waiting { method, token, respond, charge });
         } else {
@@ -125,33 +106,11 @@ impl Calls {
 
     fn go_long(&self, id: StreamId, head: Request<()>, rules: &Rules, call: Admitted) {
         let Admitted { permit, deadline, mut charge, long_bytes } = call;
-        let (api, place) = (&self.api, &self.session.place);
+        let place = &self.session.place;
         charge.set(long_bytes);
-        let span = match rules.is_command() {
-            true => tracing::error_span!("command", token = permit.name, from = %place.address),
-            false => tracing::Span::none(),
-        };
-        if rules.is_command() {
-            tracing::info!(parent: &span, method = head.uri().path(), "a command was given");
-        }
         let body = Incoming(self.session.clone(), id);
         let (body, buffers) = Inbound::new(body, place.clone(), rules, deadline.began);
-        let mut request = head.map(|()| body);
-        request.extensions_mut().insert(Caller {
-            permit: permit.clone(),
-            role: permit.role.budget(),
-            place: place.clone(),
-            queues: self.queues.clone(),
-            meters: api.meters.clone(),
-        });
-        request.extensions_mut().insert(deadline);
-        let response = api.routes.call(request);
-        let is_sick = api.meters.lanes.are_best_avoided();
-        let response = async move {
-            let Ok(mut response) = response.instrument(span).await;
-            tell_if_sick(&mut response, is_sick);
-            response
-        };
+        let response = self.gate.dispatch(head.map(|()| body), rules, permit.clone(), deadline);
         let watched = rules.ends_with_token.then_some(permit);
         let cut_off = async move {
             let Some(permit) = watched else { return std::future::pending().await };
@@ -166,45 +125,4 @@ impl Calls {
             drop((charge, buffers));
         });
     }
-
-    /// A node that our file lacks has been added since, and may bring the file that says so.
-    fn permit_for_node(&self, (id, checked_by): &Certified) -> Result<Option<Arc<Permit>>, Status> {
-        if !self.api.node.keys().is_some_and(|keys| keys.trusts_all_of(checked_by)) {
-            return Err(Status::unavailable(
-                "an authority has been dropped since this connection was made",
-            ));
-        }
-        let cluster = self.api.node.cluster.load();
-        let name = cluster.nodes.get(usize::from(*id)).map(|it| it.name.clone());
-        let name = format!("certificate of {}", name.unwrap_or_else(|| format!("node {id}")));
-        Ok((!cluster.is_node_revoked(*id)).then(|| Permit::unlimited(name, Role::Operator)))
-    }
-
-    fn admit(&self, head: &Head, path: &str, rules: &Rules) -> Result<Admitted, Status> {
-        let (api, place) = (&self.api, &self.session.place);
-        let peer = self.peer.as_ref().filter(|_| rules.is_for_nodes);
-        let permit = peer.map_or(Ok(None), |peer| self.permit_for_node(peer))?;
-        let permit = permit.map_or_else(|| api.node.access.permit_for(head.token()), Ok);
-        let permit = permit.inspect_err(|_| place.deny())?;
-        let role = permit.role.budget();
-        place.identify(role, permit.id);
-        place.move_to(|| match role {
-            Role::Auditor => api.auditors_thread.clone(),
-            _ => api.thread_for_a_payer(),
-        });
-        permit.check_role(rules.role)?;
-        let encoding = head.encoding().map_or(0, |it| it.len());
-        let long_bytes = CALL_BYTES + rules.bytes + path.len() + encoding;
-        check_room(place, long_bytes)?;
-        let deadline = Deadline { began: Instant::now(), millis_left: head.millis_left() };
-        Ok(Admitted { permit, deadline, charge: place.charge(0), long_bytes })
-    }
-}
-
-pub fn check_room(place: &Place, bytes: usize) -> Result<(), Status> {
-    if !place.has_room_for(bytes) {
-        place.refuse(Limit::ConnectionMemory, 1);
-        return Err(status_of(Refusal::OverLimit(Limit::ConnectionMemory)));
-    }
-    Ok(())
 }

@@ -18,7 +18,9 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::Api;
 use super::calls::Calls;
+use super::gate::Gate;
 use super::head::Head;
+use super::json::http1;
 use crate::port::{self, Accepted, Place, Socket};
 
 /// A ping is sent this often, and must be answered before the next.
@@ -52,13 +54,21 @@ pub async fn serve(api: Arc<Api>, socket: Socket, accepted: Accepted) {
 async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Result<()> {
     let mut closed = pin!(place.closed());
     let keys = api.node.keys();
-    let (socket, node) = tokio::select! {
+    let secured = tokio::select! {
         secured = Box::pin(port::secure(socket, keys.as_ref().map(|it| it.api.clone()))) => secured?,
         limit = &mut closed => anyhow::bail!(limit),
     };
+    let (socket, gate) =
+        (secured.connection, Gate::new(api, place.clone(), secured.node.zip(keys)));
+    if !secured.is_http2 {
+        return tokio::select! {
+            served = Box::pin(http1::serve(gate, socket, secured.is_encrypted)) => served,
+            limit = closed => anyhow::bail!(limit),
+        };
+    }
     let mut connection = Connection {
         wire: Wire { socket, is_flushed: true },
-        calls: Calls::new(api, place.clone(), node.zip(keys)),
+        calls: Calls::new(gate),
         is_spent: false,
         ping_at: Instant::now() + KEEP_ALIVE,
     };
@@ -153,7 +163,7 @@ impl Connection {
                 return Ok(Stop::Ended);
             }
             bytes += rest.len();
-            self.calls.api.node.expire_due_tokens();
+            self.calls.gate.api.node.expire_due_tokens();
             while !rest.is_empty() && !self.is_spent {
                 let most = if self.is_stranger() { STRANGER_STEP_BYTES } else { READ_BYTES };
                 let step;

@@ -2,6 +2,7 @@
 
 use hyper::Request;
 use hyper::header::HeaderValue;
+use meridian_rest::TIMEOUT_HEADER;
 use smallvec::SmallVec;
 
 use super::deadline::millis_left;
@@ -16,6 +17,17 @@ pub struct Head {
     /// `None` inside stands for `identity`.
     encoding: Option<Option<HeaderValue>>,
     millis_left: Option<u32>,
+    /// gRPC's calls have none.
+    for_json: Option<Box<JsonHead>>,
+}
+
+#[derive(Default)]
+struct JsonHead {
+    /// Unless it is `POST`.
+    method: Option<String>,
+    content_type: Option<String>,
+    accept: Option<String>,
+    timeout: Option<String>,
 }
 
 impl meridian_http2::Head for Head {
@@ -32,12 +44,44 @@ impl meridian_http2::Head for Head {
             b"grpc-timeout" if self.millis_left.is_none() => {
                 self.millis_left = Some(millis_left(value));
             }
+            b":method" if value != b"POST" => self.keep(|it| &mut it.method, value),
+            b"content-type" if !value.starts_with(b"application/grpc") => {
+                self.keep(|it| &mut it.content_type, value);
+            }
+            b"accept" => self.keep(|it| &mut it.accept, value),
+            _ if name == TIMEOUT_HEADER.as_bytes() => self.keep(|it| &mut it.timeout, value),
             _ => {}
         }
     }
 }
 
 impl Head {
+    fn keep(&mut self, slot: fn(&mut JsonHead) -> &mut Option<String>, value: &[u8]) {
+        let slot = slot(self.for_json.get_or_insert_default());
+        slot.get_or_insert_with(|| String::from_utf8_lossy(value).into());
+    }
+
+    pub fn method(&self) -> &str {
+        self.for_json.as_ref().and_then(|it| it.method.as_deref()).unwrap_or("POST")
+    }
+
+    pub fn content_type(&self) -> &str {
+        self.for_json.as_ref().and_then(|it| it.content_type.as_deref()).unwrap_or_default()
+    }
+
+    pub fn accept(&self) -> &str {
+        self.for_json.as_ref().and_then(|it| it.accept.as_deref()).unwrap_or_default()
+    }
+
+    pub fn timeout(&self) -> Option<&str> {
+        self.for_json.as_ref()?.timeout.as_deref()
+    }
+
+    /// The path with its query.
+    pub fn target(&self) -> String {
+        String::from_utf8_lossy(self.target.as_deref().unwrap_or_default()).into()
+    }
+
     /// Without a query, as the router will see it. Otherwise a call could pass by another's rules.
     pub fn path(&self) -> &str {
         let target = self.target.as_deref().filter(|it| it.starts_with(b"/")).unwrap_or_default();

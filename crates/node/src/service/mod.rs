@@ -1,4 +1,4 @@
-//! The gRPC port.
+//! The API port, for gRPC and for [JSON](json).
 //!
 //! Each connection lives on one of a few paced threads, which steal no work from each other: a
 //! pool that does wakes a second thread for nearly every message. Those threads are for tokens that
@@ -15,8 +15,10 @@ mod connection;
 mod deadline;
 mod exchange;
 mod feed;
+mod gate;
 mod head;
 mod history;
+mod json;
 mod ledger;
 mod long;
 mod meters;
@@ -49,7 +51,7 @@ use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 pub use access::Access;
-use calls::check_room;
+use gate::check_room;
 use meters::Meters;
 use unary::Desk;
 

@@ -20,7 +20,8 @@ use meridian_time::Timestamp;
 use prost::Message;
 use slab::Slab;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
+use tonic::Status;
 
 use super::access::Permit;
 use super::bodies::PREFIX_BYTES;
@@ -100,8 +101,14 @@ pub struct Decoded {
 pub struct Waiting {
     pub method: Method,
     pub token: TokenId,
-    pub respond: Outgoing,
+    pub respond: Respond,
     pub charge: Charge,
+}
+
+pub enum Respond {
+    Stream(Outgoing),
+    /// For a call in JSON, which gets the message with its frame.
+    Task(oneshot::Sender<Result<Vec<u8>, Status>>),
 }
 
 /// Each request comes with its milliseconds left.
@@ -174,15 +181,19 @@ impl Waiting {
             Method::Transfer | Method::Apply => transfer_reply(reply).map(framed),
             Method::Balances => balances_reply(reply).map(framed),
         };
+        let respond = match self.respond {
+            Respond::Stream(respond) => respond,
+            Respond::Task(task) => return drop(task.send(body)),
+        };
         match body {
-            Ok(body) => self.respond.with(|http, id| {
+            Ok(body) => respond.with(|http, id| {
                 http.send_headers(id, &HEADERS[..2 + usize::from(is_sick)], false);
                 http.send_data(id, self.charge.until_sent(body), Some(TRAILERS));
             }),
             Err(status) => {
                 let mut head = status.into_http::<()>();
                 tell_if_sick(&mut head, is_sick);
-                self.respond.send_headers(Some(head.status()), head.headers(), true);
+                respond.send_headers(Some(head.status()), head.headers(), true);
             }
         }
     }
