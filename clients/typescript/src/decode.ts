@@ -1,0 +1,130 @@
+// From the wire's values to the caller's.
+
+import { STATUSES } from "./encode.js";
+import type * as feed from "./gen/meridian/v1/feed_pb.js";
+import type * as ledger from "./gen/meridian/v1/ledger_pb.js";
+import * as operations from "./gen/meridian/v1/operations_pb.js";
+import * as types from "./gen/meridian/v1/types_pb.js";
+import type {
+  Commit,
+  Decided,
+  Event,
+  Identity,
+  Leg,
+  Operation,
+  Posting,
+  Recorded,
+  Status,
+  Wallet,
+} from "./values.js";
+
+export function identityOf(wire?: { owner?: bigint; id?: types.TransferId }): Identity<bigint> {
+  return { owner: wire?.owner ?? 0n, id: ((wire?.id?.high ?? 0n) << 64n) | (wire?.id?.low ?? 0n) };
+}
+
+/** As the commands spell it. Release 0.1.0 gave none, and declined only for funds. */
+export function reasonOf(reason = types.DeclineReason.UNSPECIFIED): string {
+  const name: string | undefined = types.DeclineReason[reason || types.DeclineReason.FUNDS];
+  return (name ?? `reason-${reason}`).toLowerCase().replaceAll("_", "-");
+}
+
+/** One that this version does not know surely forbids something. */
+function statusOf(wire: operations.WalletStatus): Status {
+  return (Object.keys(STATUSES) as Status[]).find((it) => STATUSES[it] === wire) ?? "frozen";
+}
+
+export function walletOf({ currency, posted, held, overdraftLimit, status }: operations.Wallet): Wallet {
+  return { currency, posted, held, overdraftLimit, status: statusOf(status) };
+}
+
+function legOf({ wallet, change }: Leg, currency = ""): Leg {
+  return currency === "" ? { wallet, change } : { wallet, change, currency };
+}
+
+function requestOf(wire: operations.Operation): Operation | undefined {
+  const { kind, reference, validUntil } = wire;
+  const write = { ...identityOf(wire), reference, validUntil };
+  const legsOf = (legs: operations.Operation_Leg[]): Leg[] => legs.map((it) => legOf(it, it.currency));
+  switch (kind.case) {
+    case "transfer": {
+      const { legs, refunds, privileged } = kind.value;
+      return {
+        ...write,
+        kind: "transfer",
+        legs: legsOf(legs),
+        refunds: refunds && identityOf(refunds),
+        privileged,
+      };
+    }
+    case "hold": {
+      const { legs, expiry } = kind.value;
+      return { ...write, kind: "hold", legs: legsOf(legs), [expiry.case ?? "expiresAt"]: expiry.value };
+    }
+    case "capture": {
+      const { legs, hold, keepRest } = kind.value;
+      return { ...write, kind: "capture", legs: legsOf(legs), hold: identityOf(hold), keepRest };
+    }
+    case "void":
+      return { ...write, kind: "void", hold: identityOf(kind.value.hold) };
+    case "amendment": {
+      const { wallet, change } = kind.value;
+      const terms =
+        change.case === "status" ? { status: statusOf(change.value) } : { overdraftLimit: change.value };
+      return { ...write, kind: "amendment", wallet, ...terms };
+    }
+    case undefined:
+      return undefined;
+  }
+}
+
+interface WireRecord {
+  transfer?: types.Transfer;
+  operation?: operations.RecordedOperation;
+}
+
+function recordedOf({ transfer, operation }: WireRecord): Recorded {
+  const { owner, id } = identityOf(transfer);
+  const [reference, steps] = [transfer?.reference ?? "", operation?.steps];
+  const legs = transfer?.legs.map((leg, at) => legOf(leg, steps?.[at]?.currency ?? transfer.currency)) ?? [];
+  const request = (operation?.request && requestOf(operation.request)) ?? { id, owner, legs, reference };
+  const { RESERVE, RELEASE } = operations.RecordedOperation_Step_Action;
+  const held = steps?.map(({ action, amount }) =>
+    action === RESERVE ? amount : action === RELEASE ? -amount : 0n,
+  );
+  return { owner, id, legs, reference, request, held };
+}
+
+export function decidedOf(wire: WireRecord, { timestamp, declinedWallet, reason }: types.Outcome): Decided {
+  const operation = recordedOf(wire);
+  return declinedWallet === undefined
+    ? { state: "confirmed", timestamp, operation }
+    : { state: "declined", timestamp, operation, wallet: declinedWallet, reason: reasonOf(reason) };
+}
+
+export function postingOf(line: ledger.StatementLine, withReference: boolean): Posting {
+  const { position, change, balanceAfter, cursor } = line;
+  const { owner, id } = identityOf(position);
+  const reference = withReference ? line.reference : undefined;
+  return { timestamp: position?.timestamp ?? 0n, owner, id, change, balanceAfter, cursor, reference };
+}
+
+export function commitOf(wire: ledger.Commit): Commit {
+  return { timestamp: wire.timestamp, operation: recordedOf(wire), cursor: wire.cursor };
+}
+
+export function eventOf({ timestamp, cursor, currency, kind }: feed.Event): Event {
+  if (kind.case === "decided" && kind.value.outcome) {
+    return {
+      timestamp,
+      cursor,
+      kind: "decided",
+      currency,
+      decided: decidedOf(kind.value, kind.value.outcome),
+    };
+  }
+  if (kind.case === "opened") {
+    const { wallets, openingBalance: balance, overdraftLimit } = kind.value;
+    return { timestamp, cursor, kind: "opened", wallets, terms: { currency, balance, overdraftLimit } };
+  }
+  return { timestamp, cursor, kind: kind.case === "complete" ? "complete" : "other" };
+}

@@ -1,0 +1,211 @@
+// From the caller's values to the wire's. All is checked here, since one bad item would spoil the batch that it shares.
+
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+
+import { Invalid } from "./errors.js";
+import type { PeriodSchema } from "./gen/meridian/v1/ledger_pb.js";
+import * as pb from "./gen/meridian/v1/operations_pb.js";
+import { ReadAt_Kind } from "./gen/meridian/v1/types_pb.js";
+import type { Id, Identity, Leg, Operation, Period, ReadAt, Status, Transfer } from "./values.js";
+
+const LEGS_MAX = 1000;
+const REFERENCE_BYTES_MAX = 140;
+const CURRENCY_LENGTH_MAX = 5;
+const READ_WALLETS_MAX = 10_000;
+const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
+
+export const STATUSES: Readonly<Record<Status, pb.WalletStatus>> = {
+  open: pb.WalletStatus.OPEN,
+  "debits-frozen": pb.WalletStatus.DEBITS_FROZEN,
+  "credits-frozen": pb.WalletStatus.CREDITS_FROZEN,
+  frozen: pb.WalletStatus.FROZEN,
+  closed: pb.WalletStatus.CLOSED,
+};
+
+export function malformed(why: string): Invalid {
+  return new Invalid("MALFORMED", why);
+}
+
+/** A `number` is refused, since `19.99 * 100` is not 1999. */
+export function signed(name: string, value: bigint): bigint {
+  if (typeof value !== "bigint" || BigInt.asIntN(64, value) !== value) {
+    throw malformed(`${name} must be a bigint of 64 bits, and not the ${typeof value} ${value}`);
+  }
+  return value;
+}
+
+export function walletOf(value: bigint): bigint {
+  if (typeof value !== "bigint" || BigInt.asUintN(64, value) !== value) {
+    throw malformed(`a wallet is a bigint from 0 to 2^64 - 1, and not the ${typeof value} ${value}`);
+  }
+  return value;
+}
+
+export function walletsOf(wallets: readonly bigint[]): bigint[] {
+  if (wallets.length > READ_WALLETS_MAX) {
+    throw new Invalid("OVERSIZED", `a read has at most ${READ_WALLETS_MAX} wallets`);
+  }
+  return Array.from(wallets, walletOf);
+}
+
+export interface Halves {
+  high: bigint;
+  low: bigint;
+}
+
+export function idOf(id: Id): Halves {
+  const number = typeof id === "string" && UUID.test(id) ? BigInt(`0x${id.replaceAll("-", "")}`) : id;
+  if (typeof number !== "bigint" || BigInt.asUintN(128, number) !== number) {
+    throw malformed(`an id is a bigint of up to 128 bits or a UUID, and not the ${typeof id} ${id}`);
+  }
+  return { high: number >> 64n, low: BigInt.asUintN(64, number) };
+}
+
+function identityOf(identity: Identity): { owner: bigint; id: Halves } {
+  return { owner: walletOf(identity.owner), id: idOf(identity.id) };
+}
+
+export function currencyOf(code = ""): string {
+  if (typeof code !== "string" || code.length > CURRENCY_LENGTH_MAX) {
+    throw new Invalid("CURRENCY_CODE", "a currency is three to five capital letters");
+  }
+  return code;
+}
+
+function referenceOf(text = ""): string {
+  if (typeof text !== "string" || /\p{Surrogate}/u.test(text)) {
+    throw malformed("the reference must be a string of whole characters");
+  }
+  if (text !== "" && Buffer.byteLength(text) > REFERENCE_BYTES_MAX) {
+    throw new Invalid("REFERENCE_TOO_LONG", `the reference is longer than ${REFERENCE_BYTES_MAX} bytes`);
+  }
+  return text;
+}
+
+function legsOf(legs: readonly Leg[] = [], currency?: string): Required<Leg>[] {
+  if (legs.length > LEGS_MAX) {
+    throw new Invalid("LEG_COUNT", `a transfer has 2 to ${LEGS_MAX} legs, not ${legs.length}`);
+  }
+  return Array.from(legs, (leg) => ({
+    wallet: walletOf(leg.wallet),
+    change: signed("a leg's change", leg.change),
+    currency: currencyOf(leg.currency ?? currency),
+  }));
+}
+
+/** The lowest-numbered debited wallet. Without one, the node finds the legs invalid. */
+function firstPayer(legs: readonly Leg[]): bigint {
+  let payer: bigint | undefined;
+  for (const { wallet, change } of legs) {
+    if (change < 0n && (payer === undefined || wallet < payer)) payer = wallet;
+  }
+  return payer ?? legs[0]?.wallet ?? 0n;
+}
+
+/** A write that shares nothing with its caller, who may change the original while it is under way. */
+export type CheckedWrite = { owner: bigint; weight: number } & (
+  | { type: "transfer"; id: Halves; legs: Leg[]; currency: string; reference: string }
+  | { type: "operation"; operation: pb.Operation }
+);
+
+function isPlain(it: Operation): it is Transfer {
+  return (
+    (it.kind === undefined || it.kind === "transfer") &&
+    !it.refunds &&
+    !it.privileged &&
+    it.validUntil === undefined
+  );
+}
+
+export function writeOf(it: Operation): CheckedWrite {
+  const [id, reference] = [idOf(it.id), referenceOf(it.reference)];
+  const named = it.owner === undefined ? undefined : walletOf(it.owner);
+  const legs = legsOf("legs" in it ? it.legs : [], "currency" in it ? it.currency : undefined);
+  const currency = legs[0]?.currency ?? "";
+  if (it.kind === undefined && ("hold" in it || "expiresAt" in it || "expiresAfterNanos" in it)) {
+    throw malformed("a hold, capture or void must have its `kind`, or it would be taken for a transfer");
+  }
+  if (isPlain(it) && legs.every((leg) => leg.currency === currency)) {
+    const owner = named ?? firstPayer(legs);
+    return { type: "transfer", owner, weight: 1 + legs.length, id, legs, currency, reference };
+  }
+  const [kind, usualOwner] = kindOf(it, legs);
+  const owner = named ?? usualOwner ?? firstPayer(legs);
+  const validUntil = it.validUntil === undefined ? undefined : signed("validUntil", it.validUntil);
+  const operation = create(pb.OperationSchema, { id, owner, kind, validUntil, reference });
+  return { type: "operation", owner, weight: 2 + legs.length, operation };
+}
+
+type Kind = MessageInitShape<typeof pb.OperationSchema>["kind"];
+
+function kindOf(it: Operation, legs: Required<Leg>[]): [Kind, usualOwner?: bigint] {
+  switch (it.kind) {
+    case undefined:
+    case "transfer": {
+      const refunds = it.refunds && identityOf(it.refunds);
+      const value = { legs, refunds, privileged: it.privileged === true };
+      return [{ case: "transfer", value }, refunds?.owner];
+    }
+    case "hold": {
+      const [name, value] = oneOf({ expiresAt: it.expiresAt, expiresAfterNanos: it.expiresAfterNanos });
+      return [{ case: "hold", value: { legs, expiry: { case: name, value: signed(name, value) } } }];
+    }
+    case "capture": {
+      const hold = identityOf(it.hold);
+      return [{ case: "capture", value: { legs, hold, keepRest: it.keepRest === true } }, hold.owner];
+    }
+    case "void":
+      return [{ case: "void", value: { hold: identityOf(it.hold) } }, it.hold.owner];
+    case "amendment": {
+      const [name, value] = oneOf({ overdraftLimit: it.overdraftLimit, status: it.status });
+      const change =
+        name === "status"
+          ? { case: name, value: statusOf(value) }
+          : { case: name, value: signed(name, value as bigint) };
+      return [{ case: "amendment", value: { wallet: walletOf(it.wallet), change } }, it.wallet];
+    }
+    default:
+      throw malformed("an operation's kind is transfer, hold, capture, void or amendment");
+  }
+}
+
+function statusOf(status: Status | bigint): pb.WalletStatus {
+  if (!Object.hasOwn(STATUSES, String(status))) {
+    throw malformed(`a status is one of: ${Object.keys(STATUSES).join(", ")}`);
+  }
+  return STATUSES[status as Status];
+}
+
+function oneOf<K extends string, V>(choices: Record<K, V | undefined>): [K, V] {
+  const [given, ...others] = Object.entries(choices).filter(([, value]) => value !== undefined);
+  if (!given || others.length > 0) {
+    throw malformed(`give exactly one of ${Object.keys(choices).join(" and ")}`);
+  }
+  return given as [K, V];
+}
+
+export interface WireReadAt {
+  kind: ReadAt_Kind;
+  nanos: bigint;
+}
+
+export function readAtOf(at: ReadAt = "strong"): WireReadAt {
+  if (at === "strong") return { kind: ReadAt_Kind.STRONG, nanos: 0n };
+  if (at === "leased") return { kind: ReadAt_Kind.LEASED, nanos: 0n };
+  if (at === "unblocked") return { kind: ReadAt_Kind.UNBLOCKED, nanos: 0n };
+  return typeof at === "object"
+    ? { kind: ReadAt_Kind.STALE, nanos: signed("staleNanos", at.staleNanos) }
+    : { kind: ReadAt_Kind.TIMESTAMP, nanos: signed("a timestamp", at) };
+}
+
+export function afterOf(
+  after: string | bigint = 0n,
+): { case: "afterCursor"; value: string } | { case: "afterTimestamp"; value: bigint } {
+  return typeof after === "string"
+    ? { case: "afterCursor", value: after }
+    : { case: "afterTimestamp", value: signed("a timestamp", after) };
+}
+
+export function periodOf(period: Period): MessageInitShape<typeof PeriodSchema> {
+  return { after: afterOf(period.after), until: readAtOf(period.until) };
+}
