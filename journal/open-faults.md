@@ -59,8 +59,8 @@ None of these has been tried.
 
 ## Since the masters slew
 
-- **Seed 13177 of the masters' own world misorders.** It is probably the listed late step that could have hidden in drift, but that is not proved. Each sweep of 3,000 to 4,000 fresh seeds found one to four failures before the last fixes, and no fresh sweep followed them.
 - **Three rules have no model:** mending a stopped counter from the peers, seconding a restart without a source, and moving the masters that run inside nodes.
+- **Four new masters without sources** once took two different times at their first start, in seed 66860 of the masters' world. Neither pair is a quorum, so it is only a wait, probably of 14 s.
 - **A restart of the time that changes the offset** waited about 7 s longer than documented. The cause is not known.
 - **`move-masters --without-majority`** once said that a master had nowhere to go, beside three paused nodes.
 - **With even voters across regions,** the simulated p99 of reads at 10,000 a second rose from 95 to 122 ms. The cause is not known.

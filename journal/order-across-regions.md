@@ -11,7 +11,7 @@ Both ways were built, and timed in the simulator on nine nodes in three regions 
 
 **The decision.** The cover. The quorum of regions trusts no source, and a transfer's own round trip hides it. But every local read would wait for a far region, and avoiding that is the point of this clock.
 
-**What the cover gives up.** Sources that part unseen for over 5 s can misorder, as under unequal smears. And an offset waits while any master is silent, since that one may be serving with liars and would be left behind.
+**What the cover gives up.** Sources that part unseen for over 5 s can misorder, as under unequal smears. And an offset waits while any master is silent, since that one may be serving with liars and would be left behind. [Late steps](late-steps.md) has what it takes to know that a step has arrived.
 
 **Wrong guesses.**
 - Masters' far samples would show whether a step has arrived. They are 60 ms wide. Offsets are exact, so the masters compare those.

@@ -62,6 +62,10 @@ pub struct MasterArgs {
     /// later time, and the sources are behind that, timestamps can go back.
     #[arg(long)]
     release: bool,
+    /// Tell the running master that every region's sources have taken the steps which it has seen, and exit. If one
+    /// has not, timestamps can be out of order by that step.
+    #[arg(long, conflicts_with = "release")]
+    settle: bool,
     /// Listen beyond loopback although the cluster has no secrets.
     #[arg(long)]
     insecure: bool,
@@ -72,6 +76,13 @@ pub fn master(args: MasterArgs) -> anyhow::Result<()> {
     if args.release {
         cluster::release_master(&file, &args.name)?;
         eprintln!("Released {}. `meridian status` shows when it serves.", args.name);
+        return Ok(());
+    } else if args.settle {
+        cluster::settle_master(&file, &args.name)?;
+        eprintln!(
+            "Settled {}. The offset shrinks once the other masters are settled too.",
+            args.name
+        );
         return Ok(());
     }
     run_until_terminated(|| {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Interval, Span, Timestamp};
 
-use crate::master::Status;
+use crate::master::{Lags, Status};
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Question {
@@ -50,8 +50,11 @@ pub(crate) struct Report {
     pub floor: Timestamp,
     /// See [`Saved`](crate::master::Saved).
     pub restarted: Timestamp,
-    /// How far its offset may be from that of another which has seen the same steps. `None` without a source.
+    /// How far its offset may be from that of another whose source has taken the same steps. `None` without a source.
     pub blindness: Option<Span>,
+    pub lags: Lags,
+    /// What its cover always adds for the other regions.
+    pub far_margin: Span,
     /// How far below and above its own offset those of other masters may be.
     pub spread: (Span, Span),
     /// Its interval if it is live, and otherwise the one that it proposes.
@@ -68,6 +71,8 @@ pub(crate) struct Witness {
     pub served_at: Timestamp,
     /// How far the others can have gained on it since then.
     pub lag: Span,
+    /// Whether it would have seen any step since then that the others' covers do not hold.
+    pub has_watched: bool,
 }
 
 impl Time {

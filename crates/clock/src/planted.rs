@@ -24,6 +24,8 @@ pub enum Mistake {
     RestartsAlone,
     /// A master takes all others to have its offset.
     TrustsOffset,
+    /// A region that could not have seen a step is taken to have had it.
+    TrustsTheBlind,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

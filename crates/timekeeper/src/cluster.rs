@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -24,6 +24,9 @@ use crate::{
 /// How often a master looks at its cluster file, and for a release.
 const WATCH_PERIOD: Span = Span::from_millis(250);
 const RELEASE_WAIT: Duration = Duration::from_secs(10);
+/// The endings of the notes that an operator leaves for a master.
+const RELEASE: &str = "release";
+const SETTLE: &str = "settle";
 
 /// A master that heeds an operator's release. It stops when dropped.
 pub struct RunningMaster {
@@ -64,9 +67,9 @@ impl RunningMaster {
         let keys = Keys::of(cluster, Some(name))?.for_serving()?;
         let server = MasterServer::start(listen, keys, files, master_options(cluster, master)?)
             .with_context(|| format!("cannot start the master {name} on {listen}"))?;
-        // A release is for the process that the operator saw waiting.
-        let release = release_note(cluster, name);
-        let _ = std::fs::remove_file(&release);
+        // An operator's word is for the process that they saw waiting.
+        let notes = [RELEASE, SETTLE].map(|word| note(cluster, name, word));
+        notes.iter().for_each(|it| _ = std::fs::remove_file(it));
         // The original of a restored or cloned machine may have used the leave to begin time.
         let leaves =
             Vec::from_iter(cluster.references.iter().map(|it| creation_note(cluster, &it.name)));
@@ -80,7 +83,7 @@ impl RunningMaster {
         let theirs = server.clone();
         let _watcher = Worker::spawn("master-file", move |bell| {
             while !bell.stopping() {
-                heed_releases(&theirs, &release, &leaves);
+                heed_notes(&theirs, &notes, &leaves);
                 watch.iter_mut().for_each(|it| it.look(&theirs));
                 bell.wait(None, WATCH_PERIOD);
             }
@@ -144,7 +147,11 @@ impl FileWatch {
     }
 }
 
-fn heed_releases(server: &MasterServer, release: &Path, leaves: &[PathBuf]) {
+fn heed_notes(server: &MasterServer, [release, settle]: &[PathBuf; 2], leaves: &[PathBuf]) {
+    if std::fs::remove_file(settle).is_ok() {
+        tracing::warn!("settled: it no longer waits for a step to reach the other regions");
+        server.settle();
+    }
     if std::fs::remove_file(release).is_ok() {
         tracing::warn!("released: it no longer waits for the masters that are missing");
         server.release();
@@ -157,8 +164,8 @@ fn heed_releases(server: &MasterServer, release: &Path, leaves: &[PathBuf]) {
     }
 }
 
-fn release_note(cluster: &ClusterFile, name: &str) -> PathBuf {
-    cluster.ceiling_path(name).with_extension("release")
+fn note(cluster: &ClusterFile, name: &str, word: &str) -> PathBuf {
+    cluster.ceiling_path(name).with_extension(word)
 }
 
 fn creation_note(cluster: &ClusterFile, reference: &str) -> PathBuf {
@@ -173,17 +180,22 @@ pub fn allow_creation(cluster: &ClusterFile, reference: &str) -> Result<()> {
 
 /// Lets the master `name`, which runs from this copy of the file, restart the time without the missing ones.
 pub fn release_master(cluster: &ClusterFile, name: &str) -> Result<()> {
-    let (note, began) = (release_note(cluster, &cluster.master(name)?.name), Instant::now());
+    tell_master(cluster, name, RELEASE)
+}
+
+/// Tells such a master that every region's sources have taken the steps which it has seen.
+pub fn settle_master(cluster: &ClusterFile, name: &str) -> Result<()> {
+    tell_master(cluster, name, SETTLE)
+}
+
+fn tell_master(cluster: &ClusterFile, name: &str, word: &str) -> Result<()> {
+    let (note, began) = (note(cluster, &cluster.master(name)?.name, word), Instant::now());
     std::fs::write(&note, "").with_context(|| format!("cannot write {}", note.display()))?;
     while note.exists() && began.elapsed() < RELEASE_WAIT {
         std::thread::sleep(Duration::from_millis(20));
     }
     let is_left = std::fs::remove_file(note).is_ok();
-    ensure!(
-        !is_left,
-        "{name} does not run from {}, so it was not released",
-        cluster.path.display()
-    );
+    ensure!(!is_left, "{name} does not run from {}, so it was not {word}d", cluster.path.display());
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 
 use meridian_time::{Interval, Monotonic, Reminder, Span};
 
-use super::{Master, SLEW_PPM, Stage, Status};
+use super::{Master, SLEW_PPM, Stage, Status, UNSEEN_MAX};
 use crate::estimate::is_narrow;
 use crate::message::{Answer, Question, Report, Time, Witness};
 use crate::ntp::{self, Reject};
@@ -110,6 +110,7 @@ impl Master {
             stage: if self.serving_clock(now).is_some() { Stage::Serving } else { self.stage },
             offset: self.source.offset,
             is_absorbing: self.is_absorbing,
+            awaits_step: !self.source.lags.is_empty(),
             has_source: self.source.blindness(now).is_some(),
             ceiling: self.durable.0,
         }
@@ -123,7 +124,8 @@ impl Master {
             let unheard = (clock.latest - self.ceiling).max(Span::ZERO);
             let time = if self.options.has_source { source? } else { clock };
             let lag = unheard.ppm(2 * (DRIFT_PPM_MAX + SLEW_PPM));
-            is_narrow(time).then(|| Witness { time, served_at: self.served_at(), lag })
+            let has_watched = self.source.unwatched <= UNSEEN_MAX;
+            is_narrow(time).then(|| Witness { time, served_at: self.served_at(), lag, has_watched })
         });
         let proposed = self.proposal.map(|it| it.time).or(self.seconded).map(|it| it.project(now));
         Report {
@@ -135,6 +137,8 @@ impl Master {
             floor: self.floor(),
             restarted: self.durable.1,
             blindness: self.source.blindness(now),
+            lags: self.source.lags,
+            far_margin: self.far_margin(now),
             spread: self.source.spread(),
             time: live.map(|it| self.interval(it, now)).or(proposed),
             witness,

@@ -7,8 +7,8 @@ use meridian_time::{Interval, Monotonic};
 
 use super::line::Line;
 use super::peers::Region;
-use super::source::Source;
-use super::{Master, is_near};
+use super::source::{Doubts, Source};
+use super::{Master, NEAR, is_near};
 use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow};
 
@@ -27,8 +27,8 @@ impl Master {
         if self.options.has_source && source.is_none_or(|it| gap(it, time).is_some()) {
             return false;
         }
-        let spread = leapt.iter().map(|it| it.spread).reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)));
-        self.source = Source::after_a_fault(&self.source, offset, spread.unwrap_or_default(), now);
+        let doubts = Doubts::default().after(offset, &leapt, NEAR);
+        self.source = Source::after_a_fault(&self.source, offset, doubts, now);
         self.line = Some(Line::new(now, source.unwrap_or(time).middle()));
         self.links.iter_mut().for_each(|it| it.forget_leap());
         self.is_unsaved = true;

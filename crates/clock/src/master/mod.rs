@@ -1,7 +1,7 @@
 //! A time master, whose clock never goes back, whatever its source does.
 //!
 //! 1. Its clock only slews (`line`), toward its source plus an offset, or else toward its peers (`steering`).
-//! 2. A step of its source is booked in that offset, which is then given back slowly (`source`).
+//! 2. A step of its source is booked in that offset, which is then given back slowly (`source`, `absorbing`).
 //! 3. Its answer holds both its clock and its source's time plus the offset (`answers`).
 //! 4. It answers only below a ceiling on its disk, which rises only while a quorum is near.
 //! 5. It sets its clock only after a silence, and only above its ceiling (`setting`).
@@ -11,8 +11,10 @@
 //! 2. Pass each datagram to [`Master::receive`], and each sample of the source to [`Master::hear_source`].
 //! 3. Write and sync what [`Master::unsaved`] gives, one at a time, and then call [`Master::saved`].
 
+mod absorbing;
 mod answers;
 mod faults;
+mod lags;
 mod line;
 mod mending;
 mod peers;
@@ -33,7 +35,9 @@ use crate::ntp::{Dropped, Key};
 use crate::planted::{Mistake, Planted};
 use crate::reminders::{self, Counts};
 use crate::{Estimate, Fault};
+pub use absorbing::ABSORB_PPM;
 use faults::Faults;
+pub(crate) use lags::Lags;
 use line::Line;
 pub use line::SLEW_PPM;
 use peers::Link;
@@ -43,7 +47,6 @@ use setting::Proposal;
 use source::Source;
 pub use source::UNSEEN_MAX;
 pub use status::{Stage, Status, ask_status, decode_status};
-pub use steering::ABSORB_PPM;
 
 /// How far the ceiling is raised above the clock.
 pub const AHEAD: Span = Span::from_secs(3);
@@ -149,13 +152,14 @@ impl Master {
     /// `saved` is `None` if its file is missing or damaged.
     pub fn new(mut options: MasterOptions, saved: Option<Saved>, now: Monotonic) -> Self {
         assert_eq!(options.validate(), Ok(()));
-        let Saved { ceiling, restarted, offset, running } = saved.unwrap_or_default();
+        let Saved { ceiling, restarted, offset, lags, running } = saved.unwrap_or_default();
         let running = running.filter(|it| it.boot == options.boot);
         let running =
             running.and_then(|it| Some(Running { line: it.line.resumed(now, ceiling)?, ..it }));
         let must_wait = running.is_none() && ceiling != Timestamp::ZERO;
         let mut source = Source::default();
         source.set_offset(offset, Default::default());
+        source.lags = lags;
         let (line, is_witness) =
             (running.as_ref().map(|it| it.line), running.as_ref().is_some_and(|it| it.is_witness));
         let source = running.map_or(source, |it| it.source);
@@ -236,6 +240,8 @@ impl Master {
             Some(line) => self.steer(line, &regions, elapsed.clamp(Span::ZERO, AHEAD), now),
             None => self.seek_time(&regions, system_time, now),
         }
+        let (offset, blindness) = (self.source.offset, self.source.blindness_so_far(now));
+        self.source.allow_for(self.offsets_in_doubt(&regions[1..], offset, blindness));
         if self.planted.is(Mistake::TrustsOffset) {
             self.source.set_offset(self.source.offset, Default::default());
         }
@@ -267,6 +273,7 @@ impl Master {
         let step = self.source.hear(Estimate { at: now, interval, ..sample }, clock);
         // A proposal from before the step would undo its booking.
         self.proposal.take_if(|_| step.is_some());
+        self.is_unsaved |= step.is_some();
         if let Some((step, clock)) =
             step.zip(clock).filter(|_| self.planted.is(Mistake::FollowsSteps))
         {
@@ -280,6 +287,7 @@ impl Master {
             ceiling: self.ceiling,
             restarted: self.restarted,
             offset: self.source.offset,
+            lags: self.source.lags,
             running: self.line.map(|line| Running {
                 boot: self.options.boot,
                 line,

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Span, Timestamp};
 
+use super::lags::Lags;
 use super::line::Line;
 use super::source::Source;
 
@@ -15,6 +16,7 @@ pub struct Saved {
     /// It has agreed to restart the time above this, and so follows no clock that last served below it.
     pub(super) restarted: Timestamp,
     pub(super) offset: Span,
+    pub(super) lags: Lags,
     pub(super) running: Option<Running>,
 }
 

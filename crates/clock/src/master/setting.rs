@@ -9,8 +9,8 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use super::line::Line;
 use super::peers::Region;
-use super::source::UNSEEN_MAX;
-use super::{AHEAD, Master, NEAR, QUIET, Stage, is_near};
+use super::source::{Doubts, UNSEEN_MAX};
+use super::{AHEAD, Lags, Master, NEAR, QUIET, Stage, is_near};
 use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow, overlap};
 use crate::message::{Report, Witness};
@@ -28,8 +28,7 @@ const WAIT_MAX: Span = Span::from_secs(6);
 pub(super) struct Proposal {
     pub time: Estimate,
     offset: Span,
-    /// See [`Report::spread`].
-    spread: (Span, Span),
+    doubts: Doubts,
     /// The time of the far region that it follows.
     far: Option<Estimate>,
     is_restart: bool,
@@ -39,16 +38,8 @@ pub(super) struct Proposal {
 
 impl Proposal {
     /// It takes over the doubts of those whom it follows.
-    fn after<'a>(mut self, followed: impl IntoIterator<Item = &'a Report>, within: Span) -> Self {
-        let error = self.spread;
-        for it in followed {
-            let by = it.status.offset - self.offset;
-            if by.abs() <= within {
-                self.spread.0 = self.spread.0.max(error.0 + it.spread.0 - by);
-                self.spread.1 = self.spread.1.max(error.1 + it.spread.1 + by);
-            }
-        }
-        self
+    fn after<'a>(self, followed: impl IntoIterator<Item = &'a Report>, near: Span) -> Self {
+        Self { doubts: self.doubts.after(self.offset, followed, near), ..self }
     }
 }
 
@@ -67,7 +58,11 @@ impl Master {
             }
         }
         self.wish = None;
-        let proposal = self.propose(regions, system, now).and_then(|it| {
+        let proposal = self.propose(regions, system, now).and_then(|mut it| {
+            // The far regions may be out of reach by the time that it is taken.
+            let Doubts { spread, blindness, .. } = &mut it.doubts;
+            let (least, most) = self.offsets_in_doubt(&regions[1..], it.offset, *blindness);
+            *spread = (spread.0.max(it.offset - least), spread.1.max(most - it.offset));
             let by = self.floor() - it.time.interval.middle();
             if by > Span::ZERO { Err(Stage::BelowFloor { by }) } else { Ok(it) }
         });
@@ -109,7 +104,7 @@ impl Master {
     fn set_clock(&mut self, proposal: Proposal, now: Monotonic) {
         let time = proposal.time.project(now).middle();
         self.line = Some(Line::new(now, time));
-        self.source.set_offset(proposal.offset, proposal.spread);
+        self.source.take_over(proposal.offset, proposal.doubts);
         if let Some(far) = proposal.far.filter(|_| self.has_served()) {
             // Our source may have just taken a step that theirs has yet to.
             self.source.recent.add(far.project(now), now);
@@ -146,12 +141,24 @@ impl Master {
         let witness = self.follow_witness(regions, now);
         let kept_afar = far.iter().find_map(|it| it.kept(true));
         // A witness knows best which steps our sources have taken, unless it was long without them.
-        let has_watched = self.source.blindness(now).is_some_and(|it| it < UNSEEN_MAX);
+        let watched = |it: &Report| it.witness.map(|it| it.has_watched);
+        let has_watched = ours.count(|it| watched(it) == Some(true)) > ours.liars
+            || ours.count(|it| watched(it) == Some(false)) == 0;
+        let hears_source = self.source.blindness(now).is_some();
         if let Some((it, is_expected)) = witness
             && (is_expected || self.is_released && !ours.has_parted())
-            && kept_afar.as_ref().is_none_or(|far| has_watched && is_near(it.time.interval, far.0))
+            && kept_afar.as_ref().is_none_or(|far| {
+                // Those who would not expect this witness follow the far region, and one side must make a quorum.
+                let has_offset = |other: &Report| (other.status.offset - it.offset).abs() <= NEAR;
+                let is_followed = ours.count(has_offset) >= ours.quorums.time
+                    || ours.count(|it| it.witness.is_some() && has_offset(it)) > ours.liars;
+                has_watched && hears_source && is_followed && is_near(it.time.interval, far.0)
+            })
         {
-            return Ok(it);
+            // Otherwise only the other regions know which steps it has missed.
+            let unheard = far.iter().find(|it| it.reports.len() < it.quorums.time);
+            let unheard = unheard.filter(|_| !has_watched && !self.is_released);
+            return unheard.map_or(Ok(it), |it| Err(Stage::TooFewToRestart { region: it.number }));
         }
         let is_stepping = |it: &Region| it.count(|it| it.is_stepping) > it.liars;
         if self.has_served() && (self.source.is_stepping(now) || regions.iter().any(is_stepping)) {
@@ -159,7 +166,15 @@ impl Master {
         } else if let Some((time, keepers)) = kept_afar {
             let offset = agreed_offset(keepers.iter().map(|it| it.status.offset), ours.liars);
             let far = Some(Estimate { at: now, interval: time, drift: Drift::UNDER_MASTERS });
-            Ok(Proposal { far, ..self.follow(time, offset, now).after(keepers, UNSEEN_MAX) })
+            let mut it = self.follow(time, offset, now);
+            if let Some(ours) = self.source.time(now).filter(|_| it.offset == offset) {
+                // Our source may differ from theirs by any step that the distance hides.
+                let ours = ours.shifted(offset);
+                it.doubts.blindness =
+                    (time.latest - ours.earliest).max(ours.latest - time.earliest);
+            }
+            let doubts = Doubts { lags: Lags::default(), ..it.after(keepers, UNSEEN_MAX).doubts };
+            Ok(Proposal { far, doubts, ..it })
         } else if is_patient && !ours.is_all_heard() || far.iter().any(|it| it.time().is_some()) {
             Err(Stage::NoQuorum)
         } else {
@@ -193,7 +208,8 @@ impl Master {
             }
         };
         let time = Estimate { at: now, interval, drift: Drift::UNDER_MASTERS };
-        Proposal { time, offset, spread: (error, error), far: None, is_restart: false, needs: None }
+        let doubts = Doubts::within(error);
+        Proposal { time, offset, doubts, far: None, is_restart: false, needs: None }
     }
 
     /// Also whether the witness is what we would expect.
@@ -318,20 +334,21 @@ impl Master {
         let shared = wishes.iter().filter(|&&it| gap(it, wish).is_none()).count();
         // Liars could give us any time below the honest ones, so a source yields only to a median.
         let needed = if is_from_source { 2 * ours.liars + 1 } else { 0 }.max(ours.quorums.time);
-        let time =
-            if is_from_source && 2 * shared > wishes.len() && wishes.len() >= ours.quorums.time {
-                wish
-            } else {
-                let chosen = highest_honest(wishes.iter().map(|it| it.middle()), ours.liars);
-                let chosen = chosen.filter(|&it| it >= floor && wishes.len() >= needed);
-                Interval::point(chosen.ok_or(Stage::NoQuorum)?)
-            };
+        // If honest sources disagree, all must yield, or neither side might make a quorum.
+        let is_borne_out = 2 * shared > wishes.len() && wishes.len() - shared <= ours.liars;
+        let time = if is_from_source && is_borne_out && wishes.len() >= ours.quorums.time {
+            wish
+        } else {
+            let chosen = highest_honest(wishes.iter().map(|it| it.middle()), ours.liars);
+            let chosen = chosen.filter(|&it| it >= floor && wishes.len() >= needed);
+            Interval::point(chosen.ok_or(Stage::NoQuorum)?)
+        };
         // Two-faced liars could help two smaller quorums to two different times.
         let needs = (self.has_served() && !self.is_released).then_some(ours.quorums.strong);
         let mut proposal = Proposal { is_restart: true, needs, ..self.follow(time, offset, now) };
         if time != wish || !is_from_source {
             // The others need only be near this time.
-            proposal.spread = (proposal.spread.0 + NEAR, proposal.spread.1 + NEAR);
+            proposal.doubts = Doubts::within(proposal.doubts.blindness + NEAR);
         }
         Ok(proposal)
     }

@@ -7,15 +7,22 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span};
 
+use super::Status;
+use super::lags::{Lags, Range, hull};
 use super::peers::FRESH_FROM_AFAR;
 use crate::estimate::{is_narrow, overlap};
+use crate::message::Report;
 use crate::recent::{APART_MAX, Recent};
 use crate::{Drift, Estimate};
 
 /// Every master that serves sees a larger step.
 pub const UNSEEN_MAX: Span = Span::from_nanos(4 * ERROR_BOUND_MAX.as_nanos());
 /// A source that merely runs at a wrong rate seems to take steps up to this.
-const SLIP_MAX: Span = Span::from_millis(1);
+pub(super) const SLIP_MAX: Span = Span::from_millis(1);
+/// By then a step has reached the other sources if it is on time, and their masters have said so.
+const NEWS_MAX: Span = Span::from_nanos(APART_MAX.as_nanos() + FRESH_FROM_AFAR.as_nanos());
+/// How much a sample has widened by the next, half a second later.
+const POLL_DRIFT: Span = Span::from_micros(200);
 /// A master that has not heard its source for this long says so.
 const LOST_AFTER: Span = Span::from_millis(1_500);
 
@@ -25,14 +32,19 @@ pub(super) struct Source {
     known: Option<Estimate>,
     /// All that it has said since its last step, taken together. This shows steps that are each too small to see.
     together: Option<Estimate>,
-    last_width: Span,
     stepped: Option<Monotonic>,
     /// How far the master's time is ahead of the source's.
     pub offset: Span,
     /// The least and the greatest offset that another master may have in its place.
-    others: (Span, Span),
+    others: Range,
+    pub lags: Lags,
     /// How far the offset may be from that of a master which has booked the same steps.
     doubt: Span,
+    /// The largest step that it can have missed since `turned`, and in the spell before.
+    missed: [Span; 2],
+    turned: Option<Monotonic>,
+    /// The same since the master last served.
+    pub unwatched: Span,
     /// What it has lately said, plus any of those offsets.
     pub recent: Recent,
 }
@@ -52,16 +64,20 @@ impl Source {
         if let Some(step) = step {
             self.book(step * -1, before.error_bound() + said.error_bound());
             self.stepped = (step.abs() > SLIP_MAX).then_some(now).or(self.stepped);
+            self.lags = self.lags.after(step);
         }
-        // After a long silence, a step can hide in the drift.
-        self.doubt = self.doubt.max(before.width()).min(UNSEEN_MAX);
         let is_kept = step.is_none() && self.known.is_some() && said.hull(before) == said;
+        if !is_kept {
+            // After a long silence, a step can hide in the drift.
+            let missed = before.width() + said.width();
+            (self.missed[0], self.unwatched) =
+                (self.missed[0].max(missed), self.unwatched.max(missed));
+        }
         self.known = Some(Estimate { interval: if is_kept { before } else { said }, ..sample });
         self.together = Some(Estimate {
             interval: together.filter(|_| step.is_none()).unwrap_or(said),
             ..sample
         });
-        self.last_width = said.width();
         self.recent.add(said.shifted(self.others.0).hull(said.shifted(self.others.1)), now);
         step
     }
@@ -70,7 +86,7 @@ impl Source {
     pub fn book(&mut self, by: Span, error: Span) {
         let spread = self.spread();
         self.offset += by;
-        self.doubt = (self.doubt + error).min(UNSEEN_MAX);
+        self.doubt += error;
         let (mut least, mut most) = (self.others.0 + by - error, self.others.1 + by + error);
         if by.abs() <= UNSEEN_MAX + error {
             (least, most) = (least.min(self.others.0), most.max(self.others.1));
@@ -80,35 +96,55 @@ impl Source {
     }
 
     pub fn set_offset(&mut self, offset: Span, (below, above): (Span, Span)) {
-        self.doubt = self.doubt.max(below + above).min(UNSEEN_MAX);
         (self.offset, self.others) = (offset, (offset - below, offset + above));
     }
 
+    /// It goes by other masters' offset from now on.
+    pub fn take_over(&mut self, offset: Span, doubts: Doubts) {
+        self.set_offset(offset, doubts.spread);
+        self.lags = self.lags.merged(doubts.lags);
+        (self.doubt, self.unwatched) = (Span::ZERO, Span::ZERO);
+        self.missed = [doubts.blindness, Span::ZERO];
+    }
+
     /// It keeps only the newest sample, since the counter has carried the earlier ones wrongly.
-    pub fn after_a_fault(old: &Self, offset: Span, spread: (Span, Span), now: Monotonic) -> Self {
+    pub fn after_a_fault(old: &Self, offset: Span, doubts: Doubts, now: Monotonic) -> Self {
         let mut new = Self::default();
-        new.set_offset(offset, spread);
+        new.take_over(offset, doubts);
         if let Some(known) = old.known {
             new.hear(Estimate { at: now, interval: known.project(now), ..known }, None);
         }
         new
     }
 
+    pub fn allow_for(&mut self, offsets: Range) {
+        self.others = hull(self.others, offsets);
+    }
+
     pub fn spread(&self) -> (Span, Span) {
         (self.offset - self.others.0, self.others.1 - self.offset)
     }
 
-    /// Every master has been heard, and these are their offsets. One that is further from zero than ours allows for ours.
-    pub fn compare(&mut self, offsets: impl Iterator<Item = Span>) {
+    /// Every master has been heard, and these keep our time. Of two offsets, the one that is further from zero allows
+    /// for the other. Until that master says that it does, within `slack`, we go on allowing for it.
+    pub fn compare<'a>(&mut self, reports: impl Iterator<Item = &'a Report>, slack: Span) {
         let (least, most) = (self.offset.min(Span::ZERO), self.offset.max(Span::ZERO));
-        self.others = (self.offset, self.offset);
-        let mut furthest = Span::ZERO;
-        for theirs in offsets {
-            let nearer = theirs.clamp(least, most);
-            self.others = (self.others.0.min(nearer), self.others.1.max(nearer));
-            furthest = furthest.max((theirs - self.offset).abs());
+        let before = std::mem::replace(&mut self.others, (self.offset, self.offset));
+        for Report { status: Status { offset, .. }, spread, .. } in reports {
+            let nearer = (*offset).clamp(least, most);
+            let held = nearer.max(*offset - spread.0 - slack).min(*offset + spread.1 + slack);
+            let held = held.clamp(before.0, before.1);
+            self.allow_for((nearer.min(held), nearer.max(held)));
         }
-        self.doubt = self.doubt.min(furthest);
+    }
+
+    /// No region waits for a step, and these are their offsets. So what it may have missed a while ago no longer matters.
+    pub fn see_again(&mut self, offsets: impl Iterator<Item = Span>, now: Monotonic) {
+        let furthest = offsets.map(|it| (it - self.offset).abs()).max().unwrap_or_default();
+        self.doubt = self.blindness(now).unwrap_or(self.doubt).min(furthest);
+        if self.turned.is_none_or(|at| !(at..at + NEWS_MAX).contains(&now)) {
+            (self.missed, self.turned) = ([Span::ZERO, self.missed[0]], Some(now));
+        }
     }
 
     /// Gives up to `most` of the offset back.
@@ -119,7 +155,7 @@ impl Source {
     }
 
     pub fn is_stepping(&self, now: Monotonic) -> bool {
-        self.stepped.is_some_and(|at| (at..at + APART_MAX + FRESH_FROM_AFAR).contains(&now))
+        self.stepped.is_some_and(|at| (at..at + NEWS_MAX).contains(&now))
     }
 
     /// Without the offset.
@@ -144,6 +180,52 @@ impl Source {
 
     /// See [`Report::blindness`](crate::message::Report::blindness).
     pub fn blindness(&self, now: Monotonic) -> Option<Span> {
-        self.known.filter(|it| now - it.at <= LOST_AFTER).map(|_| self.last_width + self.doubt)
+        self.least_blindness(now).map(|it| it.max(self.blindness_so_far(now)))
+    }
+
+    /// It grows while the source is lost.
+    pub fn blindness_so_far(&self, now: Monotonic) -> Span {
+        let width = self.time(now).map_or(Span::ZERO, |it| it.width());
+        let lost = self.known.map_or(Span::ZERO, |it| width + it.interval.width());
+        lost.max(self.doubt).max(self.missed[0]).max(self.missed[1])
+    }
+
+    /// The largest step that it can miss even while it hears its source.
+    pub fn least_blindness(&self, now: Monotonic) -> Option<Span> {
+        let known = self.known.filter(|it| now - it.at <= LOST_AFTER)?;
+        Some(known.interval.width() * 2 + POLL_DRIFT)
+    }
+}
+
+/// What a master that takes its offset from others must allow for. See [`Report`] for each.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Doubts {
+    pub spread: (Span, Span),
+    pub blindness: Span,
+    pub lags: Lags,
+}
+
+impl Doubts {
+    /// Of an offset that is right within `error`.
+    pub fn within(error: Span) -> Self {
+        Self { spread: (error, error), blindness: error, lags: Lags::default() }
+    }
+
+    /// Adds the doubts of those among `followed` whose offsets are at most `near` from `offset`.
+    pub fn after<'a>(
+        self,
+        offset: Span,
+        followed: impl IntoIterator<Item = &'a Report>,
+        near: Span,
+    ) -> Self {
+        let followed = followed.into_iter().map(|it| (it, it.status.offset - offset));
+        followed.filter(|it| it.1.abs() <= near).fold(self, |all, (it, by)| Self {
+            spread: (
+                all.spread.0.max(self.spread.0 + it.spread.0 - by),
+                all.spread.1.max(self.spread.1 + it.spread.1 + by),
+            ),
+            blindness: all.blindness.max(self.blindness + it.blindness.unwrap_or_default()),
+            lags: all.lags.merged(it.lags),
+        })
     }
 }

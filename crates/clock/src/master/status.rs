@@ -19,6 +19,8 @@ pub struct Status {
     pub offset: Span,
     /// False while an offset waits for a silent master, or for another region to see the step.
     pub is_absorbing: bool,
+    /// Whether it has seen a step that another region's sources may be yet to take.
+    pub awaits_step: bool,
     /// Whether it has lately heard its source.
     pub has_source: bool,
     pub ceiling: Timestamp,

@@ -7,16 +7,9 @@ use super::peers::Region;
 use super::{AHEAD, Master, NEAR, Stage, is_near};
 use crate::estimate::{gap, is_narrow};
 use crate::message::Report;
-use crate::planted::Mistake;
 
-/// How fast an offset is given back.
-pub const ABSORB_PPM: i64 = 100;
-/// How much more of a step one master may have absorbed than another has lately reported.
-const LEAD_MAX: Span = Span::from_micros(300);
-/// Offsets that differ by no more than this and their masters' blindness are of the same steps.
-const ALIKE: Span = LEAD_MAX.ppm(2_000_000);
-/// Blinder masters may absorb a larger step than their covers hold, unless it reaches all regions within 5 s.
-const FAR_MARGIN_MAX: Span = Span::from_millis(2);
+/// What a node's paths may add to the interval of a quorum.
+const ROOM: Span = Span::from_millis(1);
 /// The ceiling is raised, and so written, this often.
 const SAVING: Span = Span::from_secs(1);
 
@@ -56,15 +49,9 @@ impl Master {
                 self.ceiling = self.ceiling.max(clock.latest + AHEAD);
                 (self.is_witness, self.is_unsaved) = (true, true);
             }
+            self.source.unwatched = Span::ZERO;
             Stage::Saving
         };
-    }
-
-    /// Our share of how far another region may be from us although its offset is like ours.
-    pub(super) fn far_margin(&self, now: Monotonic) -> Span {
-        let has_far = self.links.iter().any(|it| it.peer.region != self.region());
-        let blindness = self.source.blindness(now).unwrap_or(FAR_MARGIN_MAX);
-        (blindness + LEAD_MAX).min(FAR_MARGIN_MAX) * i64::from(has_far)
     }
 
     /// A source that leaves the time of a quorum has gone wrong unseen, or our counter has.
@@ -77,38 +64,13 @@ impl Master {
         let is_ours_alone = their_offset == Span::ZERO
             && offset.abs() <= NEAR
             && ours.live().filter(keeps_source).count() >= ours.quorums.time;
-        if offset != their_offset && !misses(their_offset) && (misses(offset) || is_ours_alone) {
+        // Wide sources whose masters have booked a step differently may leave the nodes no narrow interval.
+        let must_move = misses(offset) || is_ours_alone || !is_narrow(quorum.widened(ROOM));
+        if offset != their_offset && !misses(their_offset) && must_move {
             self.source.book(their_offset - offset, Span::ZERO);
         } else if misses(offset) {
             let aim = source.middle() + offset;
             self.source.book(aim.clamp(quorum.earliest, quorum.latest) - aim, Span::ZERO);
-        }
-    }
-
-    /// Within one region a quorum keeps the masters together. Between regions nothing would, so there
-    /// an offset shrinks only in step with all masters, once each region has seen the step.
-    fn absorb(&mut self, regions: &[Region], elapsed: Span, now: Monotonic) {
-        let (offset, blindness) = (self.source.offset, self.source.blindness(now));
-        let is_alike = |it: &Report| {
-            let both = blindness.zip(it.blindness).filter(|_| it.is_live);
-            both.is_some_and(|(a, b)| (it.status.offset - offset).abs() <= a + b + ALIKE)
-        };
-        let reports = || regions.iter().flat_map(|it| &it.reports);
-        let offsets = || reports().filter(|it| is_alike(it)).map(|it| it.status.offset);
-        let is_agreed =
-            regions.iter().all(|it| it.is_all_heard() && it.count(is_alike) >= it.quorums.time);
-        if is_agreed && reports().all(|it| is_alike(it) || !it.is_live) {
-            self.source.compare(offsets());
-        }
-        let mut most = elapsed.ppm(ABSORB_PPM);
-        self.is_absorbing =
-            is_agreed || regions.len() == 1 || self.planted.is(Mistake::AbsorbsAlone);
-        if regions.len() > 1 {
-            let behind = offsets().map(|it| (it - offset) * offset.as_nanos().signum()).max();
-            most = most.min(LEAD_MAX - behind.unwrap_or_default()).max(Span::ZERO);
-        }
-        if self.is_absorbing {
-            self.source.absorb(most);
         }
     }
 }

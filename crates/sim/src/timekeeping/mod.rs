@@ -26,6 +26,8 @@ use troubles::{Climate, Trouble};
 
 /// How often every clock is read.
 const LOOK: Span = millis(20);
+/// From this seed on, every step reaches some region late, which may be blind to it.
+const HIDDEN_FROM: u64 = 1_000_000_000;
 const POLL: Span = millis(100);
 const NODES_PER_REGION: usize = 3;
 /// By then a clock whose counter broke has no request or sample left from before.
@@ -69,7 +71,8 @@ struct Run {
 
 pub fn run_timekeeping(seed: u64, options: Options) -> Verdict {
     let mut dice = Dice::new(seed ^ 0x7469_6d65);
-    let (climate, layout) = Climate::draw(&mut dice, options);
+    let draw = if seed < HIDDEN_FROM { Climate::draw } else { Climate::draw_hidden };
+    let (climate, layout) = draw(&mut dice, options);
     let mut run = Run::new(layout, dice, options);
     run.narrate(format_args!("{climate:?} {layout:?}"));
     let violation = run.weather(climate).err();

@@ -17,8 +17,24 @@ fn without(mistake: Option<Mistake>) -> Options {
 fn seeds_keep_order_and_truth_and_recover() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..200".into());
     let (first, end) = seeds.split_once("..").unwrap();
+    assert_sound(first.parse().unwrap()..end.parse().unwrap());
+}
+
+#[test]
+fn seeds_of_steps_that_a_region_is_blind_to_keep_order() {
+    assert_sound((HIDDEN_FROM..HIDDEN_FROM + 40).chain([HIDDEN_FROM + 20_210]));
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    assert_sound([
+        13_177, 21_073, 21_699, 23_462, 23_834, 29_467, 37_170, 37_887, 38_929, 39_084, 40_260,
+    ]);
+}
+
+fn assert_sound(seeds: impl IntoIterator<Item = u64>) {
     let trace = std::env::var("TRACE").map_or(0, |it| it.parse().unwrap());
-    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let seeds = seeds.into_iter();
     let verdicts =
         seeds.map(|seed| (seed, run_timekeeping(seed, Options { without: None, trace })));
     let failures =
@@ -86,6 +102,22 @@ impl Run {
         }
     }
 
+    fn lose_sources(&mut self, hosts: std::ops::Range<usize>, length: Span) {
+        let returns = self.now() + length;
+        self.masters.hosts[hosts].iter_mut().for_each(|it| it.source.lost_until = returns);
+    }
+
+    fn cut_off(&mut self, hosts: std::ops::Range<usize>, length: Span) {
+        let others = (0..self.masters.hosts.len()).filter(|it| !hosts.contains(it));
+        for (a, b) in others.flat_map(|a| hosts.clone().flat_map(move |b| [(a, b), (b, a)])) {
+            self.masters.cuts.insert((a, b), self.now() + length);
+        }
+    }
+
+    fn settle(&mut self) {
+        self.masters.hosts.iter_mut().for_each(|it| it.logic.as_mut().unwrap().settle());
+    }
+
     fn offset(&self) -> Span {
         self.read(0).expect("it serves").offset
     }
@@ -146,6 +178,10 @@ fn a_step_that_one_region_books_and_another_cannot_see_keeps_order() -> Ending {
         run.run_for(secs(60))?;
         run.longest_refusal = Span::ZERO;
         run.step_sources(0..10, millis(-14));
+        run.run_for(secs(60))?;
+        // No master can tell that it has reached region 1.
+        assert!(run.offset() > millis(13) || mistake.is_some(), "{}", run.offset());
+        run.settle();
         run.run_for(secs(200))?;
         assert!(run.offset() == Span::ZERO || mistake.is_some(), "{}", run.offset());
         Ok(run)
@@ -357,14 +393,77 @@ fn a_region_that_has_lost_all_its_disks_waits_to_hear_another() -> Ending {
     run.recover_within(secs(3)).map(drop)
 }
 
-/// Region 1 cannot tell a step that is yet to come from one that hid in its drift, so it lets region 0 absorb it.
+/// Region 1 cannot tell a step that is yet to come from one that hid in its drift, or in the distance to region 0.
+#[test]
+fn a_late_step_that_could_have_hidden_keeps_order() -> Ending {
+    let play = |by, blind: fn(&mut Run), mistake| {
+        let mut run = begin(2, true, mistake)?;
+        run.step_sources(0..5, millis(by));
+        blind(&mut run);
+        run.run_for(secs(200))?;
+        assert!(run.widest_cover() < millis(2 * by.abs() + 10), "{}", run.widest_cover());
+        run.step_sources(5..10, millis(by));
+        run.run_for(secs(10))?;
+        // A larger step shows that the earlier one has arrived too.
+        run.step_sources(0..10, secs(1));
+        run.run_for(secs(40))?;
+        assert!(run.masters.status(0).unwrap().is_absorbing);
+        Ok::<_, Violation>(())
+    };
+    let holdover: fn(&mut Run) = |run| run.lose_sources(5..10, secs(40));
+    let reboot: fn(&mut Run) = |run| run.reboot(5..10);
+    let power_cut: fn(&mut Run) = |run| {
+        run.run_for(secs(1)).unwrap();
+        run.reboot(0..10);
+    };
+    for (by, blind) in [(14, holdover), (-14, holdover), (14, reboot), (-25, power_cut)] {
+        let misordered = play(by, blind, Some(Mistake::TrustsTheBlind)).unwrap_err();
+        assert_eq!(misordered.check, Check::Clock);
+        play(by, blind, None)?;
+    }
+    Ok(())
+}
+
+/// To every master it looks like the first run above.
+#[test]
+#[should_panic(expected = "the offset stays")]
+fn known_bug_a_step_that_could_have_hidden_widens_the_cover_for_good() {
+    let mut run = begin(2, true, None).unwrap();
+    run.lose_sources(5..10, secs(45));
+    run.step_sources(0..10, millis(8));
+    run.run_for(secs(200)).unwrap();
+    assert!(run.offset() == Span::ZERO, "the offset stays");
+}
+
+/// Region 0 sees the step, region 1 takes it unawares, and region 2 is yet to get it.
+#[test]
+fn a_region_that_was_blind_allows_for_a_step_that_another_has_seen() -> Ending {
+    let mut run = begin(3, true, None)?;
+    run.lose_sources(5..10, secs(45));
+    run.step_sources(0..10, millis(8));
+    run.run_for(secs(200))
+}
+
+/// The step is larger than a cover holds, and hides in ten minutes of drift.
+#[test]
+fn a_region_that_was_long_without_its_sources_waits_to_hear_the_others() -> Ending {
+    let mut run = begin(2, true, None)?;
+    run.lose_sources(5..10, secs(1_200));
+    run.cut_off(5..10, secs(1_230));
+    run.step_sources(0..10, millis(-100));
+    run.run_for(secs(1_225))?;
+    assert_eq!(run.stage(5), Stage::TooFewToRestart { region: 0 });
+    run.recover_within(secs(8))?;
+    run.run_for(secs(30))
+}
+
+/// It looks like a run with no step, in which region 1's counters drift.
 #[test]
 #[should_panic(expected = "said had passed")]
-fn known_bug_a_late_step_that_could_have_hidden_in_a_holdover_misorders() {
+fn known_bug_a_step_that_no_master_has_seen_misorders_until_it_reaches_the_others() {
     let mut run = begin(2, true, None).unwrap();
-    let returns = run.now() + secs(40);
-    run.masters.hosts[5..].iter_mut().for_each(|it| it.source.lost_until = returns);
-    run.step_sources(0..5, millis(14));
+    run.lose_sources(5..10, secs(45));
+    run.step_sources(5..10, millis(8));
     run.run_for(secs(200)).unwrap();
 }
 

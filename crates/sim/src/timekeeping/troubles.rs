@@ -1,5 +1,6 @@
 //! The faults of the masters' world. Each seed keeps to one set of assumptions, and goes to its edge.
 
+use meridian_clock::master::Stage;
 use meridian_clock::{Fault, Lie, Quorums};
 use meridian_time::{Span, Timestamp};
 
@@ -20,6 +21,10 @@ enum Sources {
     Stepping,
     /// All take the same steps, and a region may be a minute late. Every master sees each, so none is away meanwhile.
     Late,
+    /// All take the same steps, and one region sees each first. The others may be a minute late, and blind or away.
+    Hidden {
+        watcher: usize,
+    },
     /// Any of them step by anything at any time.
     Wild,
     None,
@@ -55,7 +60,7 @@ impl Climate {
             regions: match sources {
                 Late => dice.pick(&[2, 3]),
                 Wild | None => 1,
-                Honest | Stepping => dice.pick(&[1, 1, 2, 3]),
+                Honest | Stepping | Hidden { .. } => dice.pick(&[1, 1, 2, 3]),
             },
             masters,
             spares: usize::from(!has_liars && dice.percent(30)),
@@ -70,6 +75,20 @@ impl Climate {
         let [has_outages, has_cuts] = [(); 2].map(|()| dice.percent(65));
         (Self { sources, has_liars, has_bad_disk, has_outages, has_cuts }, layout)
     }
+
+    /// Two regions that have not seen a step keep order only while they hear one that has.
+    pub fn draw_hidden(dice: &mut Dice, options: Options) -> (Self, Layout) {
+        let (climate, layout) = Self::draw(dice, options);
+        let (regions, width) = (dice.pick(&[2, 2, 3]), dice.scaled(micros(10), millis(16)));
+        let sources = Sources::Hidden { watcher: dice.below(regions) };
+        let climate = Self {
+            sources,
+            has_outages: true,
+            has_cuts: climate.has_cuts && regions == 2,
+            ..climate
+        };
+        (climate, Layout { regions, source_width: Some(width), spares: 0, ..layout })
+    }
 }
 
 impl Run {
@@ -82,7 +101,7 @@ impl Run {
         while self.now() < ends {
             let until = (self.now() + self.dice.scaled(millis(100), secs(70))).min(ends);
             if self.now() >= steps_from && self.dice.percent(50) {
-                steps_from = self.step(climate.sources);
+                steps_from = self.step(climate.sources)?;
             }
             if self.masters.layout.spares > 0 && self.now() >= changes_from && self.dice.percent(30)
             {
@@ -128,6 +147,10 @@ impl Run {
                 let below = self.dice.up_to(width);
                 host.source.reach = (below, width - below);
             }
+            if climate.sources == (Sources::Hidden { watcher: host.region }) {
+                let (below, above) = host.source.reach;
+                host.source.reach = (below.min(micros(250)), above.min(micros(250)));
+            }
             if climate.sources == Sources::None {
                 let error = self.dice.scaled(micros(10), secs(1_000));
                 host.system_clock_error = self.dice.either_way(error);
@@ -148,9 +171,10 @@ impl Run {
     }
 
     /// Returns when the next may begin.
-    fn step(&mut self, sources: Sources) -> Timestamp {
+    fn step(&mut self, sources: Sources) -> Result<Timestamp, Violation> {
         let (least, stairs) = match sources {
-            Sources::Honest | Sources::None => return Timestamp::MAX,
+            Sources::Honest | Sources::None => return Ok(Timestamp::MAX),
+            Sources::Hidden { watcher } => return self.step_behind(watcher).map(|()| self.now()),
             Sources::Late => (millis(2), 1),
             _ => (micros(10), self.dice.pick(&[1, 1, 1, 20])),
         };
@@ -175,7 +199,39 @@ impl Run {
                 it.source.steps.push((now + late + millis(170) * stair, by));
             }
         }
-        if sources == Sources::Late { now + apart } else { now }
+        Ok(if sources == Sources::Late { now + apart } else { now })
+    }
+
+    /// The watcher's masters see the step before anything else happens to them. Each region takes its steps in turn.
+    fn step_behind(&mut self, watcher: usize) -> Result<(), Violation> {
+        let (hosts, now) = (self.masters.of_region(watcher), self.now());
+        let watches = |&host: &usize| {
+            let it = &self.masters.hosts[host];
+            it.paused_until.max(it.source.lost_until).max(it.disk_hangs_until) + secs(1) < now
+                && self.masters.status(host).is_some_and(|it| it.stage == Stage::Serving)
+        };
+        if !hosts.iter().all(watches) {
+            return Ok(());
+        }
+        let most = self.dice.pick(&[millis(20), millis(300), secs(200_000)]);
+        let size = self.dice.scaled(millis(2), most);
+        let by = self.dice.either_way(size);
+        let lates = [(); 3].map(|()| secs(1) + self.dice.scaled(millis(100), secs(120)));
+        // Steps that undo each other count as none, so the watcher would not be the first to see them.
+        let earlier = self.masters.hosts[hosts[0]].source.steps.iter().rev();
+        let mut sum = by;
+        if earlier.map(|it| it.1).any(|step| {
+            sum += step;
+            sum.abs() < millis(4)
+        }) {
+            return Ok(());
+        }
+        self.note("time: hidden steps", (by.to_string(), lates));
+        for it in &mut self.masters.hosts {
+            let at = if it.region == watcher { now } else { now + lates[it.region] };
+            it.source.steps.push((it.source.steps.last().map_or(at, |it| it.0.max(at)), by));
+        }
+        self.run_for(secs(1))
     }
 
     fn trouble_counters(&mut self) {
@@ -221,6 +277,12 @@ impl Run {
         let Some(&path) = path.get(kind.saturating_sub(1)) else { return };
         self.note(path, (&hosts, (until - now).to_string()));
         for host in hosts {
+            let region = self.masters.hosts[host].region;
+            if self.masters.layout.regions > 2
+                && climate.sources == (Sources::Hidden { watcher: region })
+            {
+                continue;
+            }
             let each = self.masters.layout.masters + self.masters.layout.spares;
             let is_bad = climate.has_bad_disk && host % each == self.masters.layout.masters - 1;
             let back = now + (until - now).ppm(self.dice.between(500_000, 1_000_000));
@@ -276,11 +338,8 @@ impl Run {
         let Layout { regions, masters, liars, .. } = self.masters.layout;
         let region = self.dice.below(regions);
         let members = self.masters.of_region(region);
-        let serves = |&&it: &&usize| {
-            self.masters
-                .status(it)
-                .is_some_and(|it| it.stage == meridian_clock::master::Stage::Serving)
-        };
+        let serves =
+            |&&it: &&usize| self.masters.status(it).is_some_and(|it| it.stage == Stage::Serving);
         if members.iter().filter(serves).count() < Quorums::new(members.len(), liars).restart {
             return self.now();
         }

@@ -161,6 +161,11 @@ impl MasterServer {
         self.shared.lock().logic.release();
     }
 
+    /// See [`Master::settle`].
+    pub fn settle(&self) {
+        self.shared.lock().logic.settle();
+    }
+
     pub fn address(&self) -> SocketAddr {
         self.address
     }

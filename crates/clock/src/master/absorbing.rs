@@ -1,0 +1,103 @@
+//! When a master may give its offset back, and what its cover must hold until then.
+//!
+//! Within one region a quorum keeps the masters together. Between regions nothing would, and a step may reach one
+//! of them any time later. Like offsets do not show that it has: a region may have been blind to it, or have copied
+//! its offset from afar. So a master keeps each step in its `lags` until nothing else explains the other regions'
+//! offsets, and no offset shrinks before every region has cleared its own. `models/late.pml` has these rules.
+
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
+
+use super::Master;
+use super::lags::{Lags, Range, around, common, hull, negated, shifted};
+use super::peers::Region;
+use crate::agreement::agreed_by;
+use crate::message::Report;
+use crate::planted::Mistake;
+
+/// How fast an offset is given back.
+pub const ABSORB_PPM: i64 = 100;
+/// How much more of a step one master may have absorbed than another has lately reported.
+const LEAD_MAX: Span = Span::from_micros(300);
+/// Offsets that differ by no more than this and their masters' blindness may be of the same steps.
+const ALIKE: Span = LEAD_MAX.ppm(2_000_000);
+const FAR_MARGIN_MAX: Span = Span::from_millis(2);
+
+impl Master {
+    /// What its cover always adds. A step that two such margins hold need not be waited for.
+    pub(super) fn far_margin(&self, now: Monotonic) -> Span {
+        let has_far = self.links.iter().any(|it| it.peer.region != self.region());
+        let least = self.source.least_blindness(now).unwrap_or(FAR_MARGIN_MAX);
+        (least + LEAD_MAX).min(FAR_MARGIN_MAX) * i64::from(has_far)
+    }
+
+    /// The operator's word that the sources of all regions have taken the steps which this master has seen.
+    pub fn settle(&mut self) {
+        (self.source.lags, self.is_unsaved) = (Lags::default(), true);
+    }
+
+    pub(super) fn absorb(&mut self, regions: &[Region], elapsed: Span, now: Monotonic) {
+        let (offset, blindness) = (self.source.offset, self.source.blindness(now));
+        // What our offset is, less theirs, as far as the two can tell.
+        let apart = |it: &Report| {
+            let (ours, theirs) = blindness.zip(it.blindness).filter(|_| it.is_live)?;
+            Some(around(it.status.offset - offset, ours + theirs + ALIKE))
+        };
+        let is_alike =
+            |it: &Report| apart(it).is_some_and(|it| it.0 <= Span::ZERO && Span::ZERO <= it.1);
+        let (lags, margin) = (self.source.lags, self.far_margin(now));
+        let has_our_steps = |it: &Report| {
+            let mut lags = lags.beyond(margin + it.far_margin - LEAD_MAX);
+            is_alike(it) && lags.all(|lag| apart(it).and_then(|it| common(it, lag)).is_none())
+        };
+        if regions[1..].iter().all(|it| it.count(has_our_steps) >= it.quorums.time)
+            || self.planted.is(Mistake::TrustsTheBlind)
+        {
+            self.source.lags = Lags::default();
+        }
+
+        let reports = || regions.iter().flat_map(|it| &it.reports);
+        let offsets = || reports().filter(|it| is_alike(it)).map(|it| it.status.offset);
+        let has_settled = |region: &Region| {
+            region.count(|it| is_alike(it) && it.lags.is_empty()) >= region.quorums.time
+        };
+        let is_settled = self.source.lags.is_empty() && regions.iter().all(has_settled);
+        if is_settled {
+            self.source.see_again(offsets(), now);
+        }
+        let is_agreed = is_settled && regions.iter().all(Region::is_all_heard);
+        if is_agreed && reports().all(|it| is_alike(it) || !it.is_live) {
+            self.source.compare(reports().filter(|it| is_alike(it)), ALIKE);
+        }
+        let mut most = elapsed.ppm(ABSORB_PPM);
+        self.is_absorbing =
+            is_agreed || regions.len() == 1 || self.planted.is(Mistake::AbsorbsAlone);
+        if regions.len() > 1 {
+            let behind = offsets().map(|it| (it - offset) * offset.as_nanos().signum()).max();
+            most = most.min(LEAD_MAX - behind.unwrap_or_default()).max(Span::ZERO);
+        }
+        if self.is_absorbing {
+            self.source.absorb(most);
+        }
+    }
+
+    /// Our source may or may not have taken a step that we were blind to. So our cover must hold these offsets beside ours.
+    pub(super) fn offsets_in_doubt(&self, far: &[Region], offset: Span, blindness: Span) -> Range {
+        // The offsets that would give us the time of that master.
+        let offsets = |it: &Report| -> Range {
+            let copied = around(Span::ZERO, it.blindness.unwrap_or_default());
+            let theirs = it.lags.ranges().flat_map(|it| [Some(it), common(negated(it), copied)]);
+            let lags = theirs.flatten().chain(self.source.lags.ranges().map(negated));
+            lags.flat_map(|lag| [lag, (Span::ZERO, Span::ZERO)])
+                .map(|lag| shifted(lag, it.status.offset))
+                .filter_map(|it| common(it, around(offset, blindness + LEAD_MAX)))
+                .fold((offset, offset), hull)
+        };
+        let zero = Timestamp::ZERO;
+        let borne_out = far.iter().filter_map(|region| {
+            let each = region.reports.iter().map(offsets);
+            let each = each.map(|it| Interval { earliest: zero + it.0, latest: zero + it.1 });
+            agreed_by(region.quorums.time, &Vec::from_iter(each))
+        });
+        borne_out.map(|it| (it.earliest - zero, it.latest - zero)).fold((offset, offset), hull)
+    }
+}

@@ -1,0 +1,53 @@
+# Steps that reach a region late
+
+**The problem.** A region gave its offset back once the other regions' offsets were *alike*: as near as the two masters could tell. That took "it may have had the step" for "it has".
+Seed 13177 of the masters' world misordered, and 20,000 fresh seeds had ten more, from 13 µs to 80 ms. All had a step that was over 5 s late.
+
+| seed | the cause |
+|---|---|
+| 13177 | It was not the listed holdover, as we had guessed. Masters that set their clocks after a cut took the width of their covers for their own blindness. So offsets that were 4 ms apart passed as alike, and two regions absorbed a step that the third had not had. |
+| 21699 | A region set its clocks from afar, and copied an offset for a step that its own sources had yet to take. The offsets were then exactly equal. |
+| 29467 | The reverse: it dropped its own offset of 85 ms for a far region's zero, which also fitted the round trip. |
+| 23462, 26919, 30316 | A step of 2 ms, or the last of a larger one, counted as alike. The covers' margins then shrank below it. |
+
+**The decision.** A master keeps the steps that it has seen, in memory and on disk, as its *lags*. It clears them only when no other explanation of each region's offset is left, given how blind both have been. No offset shrinks until every region has cleared its own.
+A master that was blind widens its cover to hold the step both ways, once it hears of it. [`late.pml`](../models/late.pml) has the rules, and showed that a master which forgets its blindness must still remember how far the offsets are apart.
+
+Seed 40260 then showed an older race. Of two like offsets the one further from zero allows for the other, so the nearer master narrowed its cover at once, whether or not that one had widened its own. It now waits to be told.
+Seed 1000020210 showed that a master must allow for the others' steps also while its own source is lost.
+
+Reading the code for this found one more misorder, which no seed could draw. A region that had been without its sources for minutes went on with its own clocks, cut off, and took a step of 100 ms for drift. It now waits until it hears the others.
+
+| option | why not |
+|---|---|
+| A fixed, small tolerance for alike offsets | A copied offset is exactly equal. And a leap second that was booked during a holdover is off by milliseconds, so it would never be absorbed. |
+| A region that was blind never agrees | One power cut would end all absorbing. Blindness matters only for steps that are smaller than it. |
+| Take a step to have arrived after an hour | That is the old assumption with a longer time. |
+| Take it to have arrived once the blind region books an equal step | It may have missed the first of two equal steps, and be the first to see the second. |
+
+## The price
+
+Region A sees a step of 8 ms while B is without its sources for 45 s. In one run B's sources have stepped too, and its counters ran fast. In the other they step next week. Every master sees the same in both, as the paths between regions can make up the difference.
+So A must keep both times in its cover in the first run too, for good. It ends with a step that is too large to hide, since sources take their steps in turn, or with `meridian master --settle`.
+A region that sets its clocks from afar is blind by half the round trip, and so 30 ms between regions that are 60 ms apart. A leap second is never in doubt. Release 0.4.0 paid nothing here, and misordered in the second run.
+
+## What is impossible
+
+Let the step reach B *first*, during that holdover, and A a minute later. For that minute no master has seen anything. The same readings arise with no step at all, if B's counters run 8 ms slow or fast in 45 s, which is within their 200 ppm.
+Order in the one run would take a cover of the whole drift in the other: for good, after every holdover and every reboot of a region, since the step may be any time late. That is [the quorum of regions](order-across-regions.md) by another name.
+The same holds between B and a third region while neither hears A. The model's `DEAF` shows it.
+
+One form is a choice. A sees a step and its undoing, and the regions agree again. Later B takes the first of the two unawares. Seed 1000010794 drew that, and the seeds now leave it out.
+A could remember both for good. But it looks like a glitch of A's sources, and then B's next power cut, months later, would slow every payment until an operator came. So an undone step counts as none.
+
+Release 0.4.0 survived none of these runs. It promised order only for steps within 5 s, and its own test misordered under a step of 20 ms that every master saw, 15 s late.
+
+## Stops that the sweeps found
+
+| seed | the cause | the rule now |
+|---|---|---|
+| 21073, 39084 | Masters on sources 14 ms wide booked a step differently, and their quorum was too wide for a node. | They then take their region's offset. |
+| 37887, 38929 | Four of seven sources disagreed with three. The four kept their time for a restart, and the three chose another, so neither had five. | A master keeps its source's time only while no more than `liars` contradict it. |
+| 23834 | Two masters followed their own clocks and two a far region, and a quorum was three. The first draft of the lags brought this out. | A clock is preferred to a far region only if a quorum will follow it. |
+
+**Checked by** fresh seeds of the masters' world. Those from 1,000,000,000 on draw only steps that one region sees first, beside outages of all kinds.

@@ -1,0 +1,131 @@
+/*
+ * Order while a step is on its way from one region to the others, for any time: see clock/src/master/absorbing.rs.
+ *
+ * All sources take the same steps in turn. Region 0 is the first to get each, and sees it. Another region may be blind
+ * by BLIND: it then misses a step up to that, or copies region 0's offset if its source fits that within so much.
+ * What must hold: the covers of any two regions overlap.
+ *
+ * One master stands for each region, and its reports are fresh. With DEAF, a region need not hear of a step as it
+ * takes it unawares. Left out: drift, which `cover.pml` has, and a step that undoes the last exactly, which counts as none.
+ */
+#ifndef N
+#define N 3
+#endif
+#define STEPS 3
+#define BLIND 2
+/* Region 0's cover holds a step up to this. */
+#define HELD (STEPS * BLIND)
+
+#define each(r) for (r : 0 .. N - 1)
+#define abs(a) ((a) < 0 -> -(a) : (a))
+#define max(a, b) ((a) > (b) -> (a) : (b))
+#define min(a, b) ((a) < (b) -> (a) : (b))
+#define source(r) line[taken[r]]
+/* How far the source of r is ahead of one that has taken only `k` steps, by what r has booked. */
+#define lag(r, k) lags[(r) * STEPS + (k)]
+#define radius(a, b) (blind[a] + blind[b])
+#define is_alike(a, b) (abs(offset[a] - offset[b]) <= radius(a, b))
+
+/* The sources' error after each step. */
+short line[STEPS + 1];
+short offset[N], least[N], most[N], lags[N * STEPS];
+byte taken[N], blind[N], pending[N], me;
+short by;
+hidden short r, k, q, ok, wish;
+
+inline allow(r, it) {
+    wish = it;
+    if
+    :: abs(wish - offset[r]) <= blind[r] -> least[r] = min(least[r], wish); most[r] = max(most[r], wish)
+    :: else
+    fi
+}
+
+inline allow_for_lags(r) {
+#ifndef ALLOWS_FOR_NONE
+    each (q) {
+        for (k : 0 .. pending[q] - 1) {
+            if :: q != r -> allow(r, offset[q]); allow(r, offset[q] + lag(q, k)) :: else fi
+        }
+    }
+#endif
+    skip
+}
+
+inline book(r) {
+    for (k : 0 .. pending[r] - 1) { lag(r, k) = lag(r, k) + by }
+    lag(r, pending[r]) = by; pending[r]++;
+    offset[r] = offset[r] - by;
+    if
+    :: abs(by) <= HELD -> least[r] = min(least[r], least[r] - by); most[r] = max(most[r], most[r] - by)
+    :: else -> least[r] = least[r] - by; most[r] = most[r] - by
+    fi
+}
+
+/* Whether all regions have cleared their lags, and have like offsets. */
+inline are_settled() {
+    ok = 1;
+    each (r) { ok = ok && pending[r] == 0 && is_alike(me, r) }
+}
+
+active proctype regions() {
+    do
+    :: atomic {
+        select (me : 0 .. N - 1);
+        if
+        :: me == 0 && taken[0] < STEPS ->
+            if :: by = 2 :: by = -1 :: by = 9 fi;
+            ok = 1;
+            for (k : 0 .. taken[0]) { ok = ok && line[k] != source(0) + by }
+            if :: ok -> d_step { line[taken[0] + 1] = source(0) + by; taken[0]++; book(0) } :: else fi
+        :: taken[me] < taken[0] ->
+            by = line[taken[me] + 1] - source(me); taken[me]++;
+            if
+            :: d_step { book(me) }
+            :: abs(by) <= BLIND -> blind[me] = blind[me] + BLIND
+            fi
+        :: me != 0 -> blind[me] = max(blind[me], BLIND)
+        :: me != 0 && abs(source(me) - source(0)) <= BLIND -> d_step { /* It copies the offset, and the doubts. */
+            offset[me] = offset[0]; least[me] = least[0]; most[me] = most[0]; blind[me] = BLIND;
+            allow_for_lags(me)
+        }
+        :: d_step { /* It clears its lags. */
+            ok = 1;
+            each (r) {
+                ok = ok && is_alike(me, r);
+#ifndef TRUSTS_THE_BLIND
+                for (k : 0 .. pending[me] - 1) {
+                    ok = ok && (r == me || abs(offset[r] - offset[me] - lag(me, k)) > radius(me, r))
+                }
+#endif
+            }
+            if :: ok -> pending[me] = 0; for (k : 0 .. STEPS - 1) { lag(me, k) = 0 } :: else fi;
+            skip
+        }
+        :: d_step { /* It forgets that it was blind, but not how far the offsets are apart. */
+            are_settled();
+            wish = 0;
+#ifndef FORGETS_THE_DIFFERENCE
+            each (r) { wish = max(wish, abs(offset[r] - offset[me])) }
+#endif
+#ifdef FORGETS_BLINDNESS
+            ok = 1;
+#endif
+            if :: ok -> blind[me] = min(blind[me], wish) :: else fi
+        }
+        :: d_step { /* They give their offsets back. */
+            are_settled();
+            each (r) { if :: ok -> offset[r] = 0; least[r] = 0; most[r] = 0 :: else fi }
+            skip
+        }
+        fi;
+        d_step {
+#ifndef DEAF
+            each (r) { allow_for_lags(r) }
+#endif
+            each (r) { each (q) { assert(source(r) + least[r] <= source(q) + most[q]) } }
+            me = 0; by = 0
+        }
+    }
+    od
+}
