@@ -6,12 +6,9 @@ This page has the rest. Most of it comes from reading the code or from one run, 
 ## Could give a wrong answer, by argument
 None of these has been tried.
 
-- A successor that has lost its disk [is not waited for](bugs/drained-tellers.md#what-is-left) while a file from before its time is open.
 - A leader that misses a breach takes transfers until a follower has applied it.
 - A note that 0.4.0 posted late may still [count twice](bugs/late-draw-counted-twice.md), and cause a wrong decline, if the upgrade and a second write-off both come before its group has reconciled.
-- An active reference whose counter drifted while a standby was down can [narrow to its wrong line](bugs/line-behind-a-wide-interval.md) long afterwards. With the third out of reach, that standby may follow it.
 - `restore --name` passes over a `.end` note that appears after `init --from`.
-- A frozen machine may bear out one that [hears only its region's late masters](bugs/lone-machine-with-late-masters.md), while its neighbour has followed the rest.
 
 ## Could stop or slow something
 - 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.
@@ -19,8 +16,6 @@ None of these has been tried.
 - `status` can call a node whole for a minute after [it has lost the archive's store](bugs/leader-without-the-store.md).
 - Groups were twice held for over 80 s after a dead node was replaced and a process restarted, amid a holdover and a small step. It was not traced, and 79 runs of a later commit did not show it.
 - After an epoch is made by hand on one node only, another that restarts stayed out for over 20 s, and blamed its clock.
-- Recovery from a reference's wrong clock twice [took over 30 s](long-runs-of-faults.md). [The likely cause](bugs/masters-widened-with-a-drift.md) is mended, but those runs were not repeated.
-- Among three machines, a lane [still waits for its masters](bugs/left-behind-and-borne-out.md) after a restart beside a dead node, if one answer is lost or the restarted node has fewer lanes.
 - A voter that was dropped while a cluster file cannot spread may stay out.
 - A client behind a load balancer may keep its connection to a revoked node. A long audit earns no more time after four failed tries.
 - A paused successor may make `drain` wait two minutes, whatever its timeout.
@@ -59,8 +54,7 @@ None of these has been tried.
 
 ## Since the masters slew
 
-- **Three rules have no model:** mending a stopped counter from the peers, seconding a restart without a source, and moving the masters that run inside nodes.
 - **Four new masters without sources** once took two different times at their first start, in seed 66860 of the masters' world. Neither pair is a quorum, so it is only a wait, probably of 14 s.
-- **A restart of the time that changes the offset** waited about 7 s longer than documented. The cause is not known.
+- **A restart of the time that changes the offset** waited about 7 s longer than documented. The cause is not known. One cause of such a wait, [an empty disk that went ahead alone](trusted-masters.md), is mended.
 - **`move-masters --without-majority`** once said that a master had nowhere to go, beside three paused nodes.
 - **With even voters across regions,** the simulated p99 of reads at 10,000 a second rose from 95 to 122 ms. The cause is not known.

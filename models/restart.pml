@@ -4,6 +4,8 @@
  * A quorum whose clocks agree tells the time, and each of them saves a ceiling. Any master may lose its
  * clock, and one may then start on its first disk. A quorum may follow a clock that has run on, or
  * a larger one may restart the time at whatever the sources say, if that is above their ceilings.
+ * Those that take no time *second* the restart. With TRUSTED no disk is old, only empty, and any quorum that has
+ * served may restart the time. So it takes such a quorum to follow a clock too, and those who do learn of each restart.
  * What must hold: no time is told that is below an earlier one.
  *
  * Left out: drift, liars, regions, and the silence before a clock is set. The simulator's
@@ -20,7 +22,7 @@
 #define END 5
 #endif
 #define QUORUM (N / 2 + 1)
-#ifdef SMALL_QUORUM
+#if defined(SMALL_QUORUM) || defined(TRUSTED)
 #define RESTART QUORUM
 #else
 #define RESTART (N + 2 - QUORUM)
@@ -32,16 +34,16 @@
 /* A clock of zero is lost. A witness's has been kept by a quorum. */
 byte clock[N] = 1, ceiling[N], restarted[N], said;
 bool is_witness[N];
-hidden byte m, count, lowest, highest, floor, promised, served, leads;
-byte set, time;
+hidden byte m, count, lowest, highest, floor, promised, served, leads, kept;
+byte set, time, takers;
 
 /* All that the steps need to know of the masters in `set`. The witness is the one whose clock is `time`. */
 inline survey() {
-    count = 0; lowest = 255; highest = 0; floor = 0; promised = 0; served = 0; leads = 0;
+    count = 0; lowest = 255; highest = 0; floor = 0; promised = 0; served = 0; leads = 0; kept = 0;
     each (m) {
         if
         :: has(m) ->
-            count++;
+            count++; kept = kept + (ceiling[m] > 0);
             lowest = (clock[m] < lowest -> clock[m] : lowest);
             raise(highest, clock[m]); raise(floor, ceiling[m]); raise(promised, restarted[m]);
             if
@@ -53,7 +55,12 @@ inline survey() {
     }
 }
 
-inline keep() { clock[m] = time; is_witness[m] = true; raise(ceiling[m], time) }
+inline keep() {
+#ifndef FORGETS_RESTARTS
+    if :: clock[m] != time -> raise(restarted[m], promised) :: else fi;
+#endif
+    clock[m] = time; is_witness[m] = true; raise(ceiling[m], time)
+}
 inline promise() { raise(restarted[m], floor + 1); clock[m] = 0; is_witness[m] = false }
 inline take() { clock[m] = time; is_witness[m] = false; raise(ceiling[m], time) }
 inline lose() { clock[m] = 0; is_witness[m] = false }
@@ -69,6 +76,8 @@ active proctype masters() {
             survey();
 #ifdef FOLLOWS_ANY_WITNESS
             promised = 0;
+#elif defined(TRUSTED) && !defined(EMPTY_DISKS_FOLLOW)
+            leads = leads && kept >= QUORUM;
 #endif
             if
             :: count >= QUORUM && (lowest == time && highest == time || leads && served >= promised && time >= floor) ->
@@ -79,17 +88,22 @@ active proctype masters() {
             fi;
             skip
         }
-        :: d_step { /* They agree to restart, and some quorum of them takes the time. */
+        :: if :: takers = (1 << QUORUM) - 1 :: takers = (1 << N) - (1 << (N - QUORUM)) fi;
+        d_step { /* They agree to restart, and those among the first or the last quorum take the time. */
             survey();
 #ifdef NO_FLOOR
             floor = 0;
+#elif defined(SECONDS_BELOW_ITS_FLOOR)
+            floor = 0;
+            each (m) { if :: has(m) && (takers & (1 << m)) -> raise(floor, ceiling[m]) :: else fi }
+#elif defined(TRUSTED) && !defined(TRUSTS_AN_EMPTY_DISK)
+            count = kept;
 #endif
             if
             :: count >= RESTART && time > floor ->
-                count = 0;
                 each (m) {
                     if
-                    :: has(m) -> promise(); count++; if :: count <= QUORUM -> take() :: else fi
+                    :: has(m) -> promise(); if :: takers & (1 << m) -> take() :: else fi
                     :: else
                     fi
                 }
@@ -106,7 +120,7 @@ active proctype masters() {
             skip
         }
         fi;
-        set = 0; time = 0
+        set = 0; time = 0; takers = 0
     }
     od
 }

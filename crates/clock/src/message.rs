@@ -44,6 +44,8 @@ pub(crate) struct Report {
     /// Whether no node can hold a sample of it, and it is ready to set its clock.
     pub is_quiet: bool,
     pub has_served: bool,
+    /// Whether it has served, and its disk is stated to be no old copy.
+    pub is_trusted: bool,
     /// Whether its source has just taken a step, which may be yet to reach the others.
     pub is_stepping: bool,
     /// No node has made so late a time of its answers.

@@ -6,6 +6,7 @@
 
 mod gate;
 mod haste;
+mod leap;
 mod proved;
 mod third_clock;
 
@@ -17,6 +18,7 @@ use meridian_protocol::{Caller, Turn, timing};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
 use gate::Gate;
+use leap::Leap;
 use proved::Proved;
 use third_clock::ThirdClockRule;
 
@@ -30,6 +32,7 @@ pub struct TimeOrder {
     haste_after: Monotonic,
     pub gate: Gate,
     pub proved: Proved,
+    leap: Leap,
     /// Whether the last reading was below the time that is proved past.
     is_behind: bool,
     /// False if the whole cluster is one machine, which then has one clock.
@@ -48,6 +51,7 @@ impl Default for TimeOrder {
             haste_after: Monotonic::ZERO,
             gate: Gate::default(),
             proved: Proved::default(),
+            leap: Leap::default(),
             is_behind: false,
             has_other_machines: true,
             last_told_time: None,
@@ -61,7 +65,7 @@ impl TimeOrder {
     pub fn begin_turn(&mut self, turn: &mut Turn, peers: &Peers, reading: Reading) {
         self.clock = reading.interval.and_then(|own| {
             assert!(own.error_bound() <= meridian_time::ERROR_BOUND_MAX, "P4: {own:?}");
-            self.true_latest = own.latest;
+            self.true_latest = self.leap.judge(own, reading.counter, self.proved.time())?.latest;
             let cover = reading.cover.filter(|_| turn.keeps(Safeguard::Cover));
             match own.hull(cover.unwrap_or(own)) {
                 cover if cover.width() <= timing::COVER_MAX => Ok(cover),

@@ -115,6 +115,7 @@ pub(crate) fn master_options(cluster: &ClusterFile, master: &Master) -> Result<M
         liars: cluster.settings.liars as usize,
         upstream,
         floor: cluster.time_floor(),
+        trusts_disks: cluster.settings.trust_disks,
     })
 }
 

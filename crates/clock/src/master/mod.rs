@@ -82,6 +82,10 @@ pub struct MasterOptions {
     pub key: Option<Key>,
     /// It differs whenever the counter may not have run on: after a reboot, a restore or a clone.
     pub boot: u128,
+    /// It differs on another machine and after a restore, but not after a reboot.
+    pub host: u128,
+    /// The operator's word that no disk is ever put back from a copy.
+    pub trusts_disks: bool,
     /// It never serves below this. A floor above the masters' time has them restart it.
     pub floor: Timestamp,
     /// The offset with which the time begins, if it has never served.
@@ -116,10 +120,11 @@ pub struct Master {
     source: Source,
     /// Without a source: how far the near masters are below and above its clock.
     peers_reach: (Span, Span),
-    /// These two are as in [`Saved`], but may not be on the disk yet.
+    /// These three are as in [`Saved`], but may not be on the disk yet.
+    host: u128,
     ceiling: Timestamp,
     restarted: Timestamp,
-    /// The same two on the disk.
+    /// The last two on the disk.
     durable: (Timestamp, Timestamp),
     is_unsaved: bool,
     /// If it has lost its line, it may set its clock from then on.
@@ -152,7 +157,7 @@ impl Master {
     /// `saved` is `None` if its file is missing or damaged.
     pub fn new(mut options: MasterOptions, saved: Option<Saved>, now: Monotonic) -> Self {
         assert_eq!(options.validate(), Ok(()));
-        let Saved { ceiling, restarted, offset, lags, running } = saved.unwrap_or_default();
+        let Saved { ceiling, host, restarted, offset, lags, running } = saved.unwrap_or_default();
         let running = running.filter(|it| it.boot == options.boot);
         let running =
             running.and_then(|it| Some(Running { line: it.line.resumed(now, ceiling)?, ..it }));
@@ -170,6 +175,7 @@ impl Master {
             is_witness,
             source: if options.has_source { source } else { Source::default() },
             peers_reach: Default::default(),
+            host,
             ceiling,
             restarted,
             durable: (ceiling, restarted),
@@ -285,6 +291,7 @@ impl Master {
     pub fn unsaved(&mut self) -> Option<Saved> {
         std::mem::take(&mut self.is_unsaved).then(|| Saved {
             ceiling: self.ceiling,
+            host: self.host,
             restarted: self.restarted,
             offset: self.source.offset,
             lags: self.source.lags,
@@ -361,6 +368,16 @@ impl Master {
 
     fn has_served(&self) -> bool {
         self.ceiling != Timestamp::ZERO
+    }
+
+    /// Without sources a bare quorum has no time that another would choose too.
+    fn trusts_disks(&self) -> bool {
+        self.options.trusts_disks && self.options.has_source
+    }
+
+    fn raise_ceiling(&mut self, clock: Timestamp) {
+        (self.ceiling, self.host) = (self.ceiling.max(clock + AHEAD), self.options.host);
+        self.is_unsaved = true;
     }
 
     fn served_at(&self) -> Timestamp {

@@ -13,6 +13,8 @@ const VERSION: u8 = 1;
 pub struct Saved {
     /// It has told no node of a later clock than this. Zero if it has never served.
     pub ceiling: Timestamp,
+    /// Where it last raised that.
+    pub(super) host: u128,
     /// It has agreed to restart the time above this, and so follows no clock that last served below it.
     pub(super) restarted: Timestamp,
     pub(super) offset: Span,

@@ -10,7 +10,7 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use super::line::Line;
 use super::peers::Region;
 use super::source::{Doubts, UNSEEN_MAX};
-use super::{AHEAD, Lags, Master, NEAR, QUIET, Stage, is_near};
+use super::{Lags, Master, NEAR, QUIET, Stage, is_near};
 use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow, overlap};
 use crate::message::{Report, Witness};
@@ -54,6 +54,8 @@ impl Master {
             let time = proposal.time.project(now);
             let near = regions[0].count(|it| it.time.is_some_and(|it| is_near(it, time)));
             if near >= proposal.needs.unwrap_or(regions[0].quorums.time) {
+                // It may have agreed to that restart on a disk that it has lost since.
+                self.restarted = self.restarted.max(restarted.unwrap_or_default());
                 return self.set_clock(proposal, now);
             }
         }
@@ -109,9 +111,10 @@ impl Master {
             // Our source may have just taken a step that theirs has yet to.
             self.source.recent.add(far.project(now), now);
         }
-        (self.ceiling, self.is_witness) = (self.ceiling.max(time + AHEAD), !proposal.is_restart);
+        self.raise_ceiling(time);
+        self.is_witness = !proposal.is_restart;
         (self.proposal, self.wish, self.is_released) = (None, None, false);
-        (self.stage, self.is_unsaved, self.hurries_until) = (Stage::Saving, true, now + PATIENCE);
+        (self.stage, self.hurries_until) = (Stage::Saving, now + PATIENCE);
     }
 
     fn propose(
@@ -216,6 +219,11 @@ impl Master {
     fn follow_witness(&self, regions: &[Region], now: Monotonic) -> Option<(Proposal, bool)> {
         let restarted = regions.iter().flat_map(|it| &it.reports).map(|it| it.restarted).max()?;
         let (ours, floor) = (&regions[0], self.floor());
+        // A bare quorum may have restarted the time, and then only those who have kept their disks know of it.
+        let is_known = ours.count(|it| it.has_served) >= ours.quorums.time;
+        if self.trusts_disks() && !is_known && !self.is_released {
+            return None;
+        }
         let witnesses = ours.reports.iter().filter_map(|it| Some((it.witness?, it.status.offset)));
         let mut witnesses: Vec<(Witness, Span)> = witnesses
             .filter(|(it, _)| it.served_at >= restarted && it.time.latest + WAIT_MAX >= floor)
@@ -343,10 +351,14 @@ impl Master {
             let chosen = chosen.filter(|&it| it >= floor && wishes.len() >= needed);
             Interval::point(chosen.ok_or(Stage::NoQuorum)?)
         };
-        // Two-faced liars could help two smaller quorums to two different times.
-        let needs = (self.has_served() && !self.is_released).then_some(ours.quorums.strong);
+        // Two-faced liars could help two smaller quorums to two different times, unless each takes its sources'.
+        let is_sources = is_from_source && time == wish;
+        let is_trusted = is_sources && ours.count(|it| it.is_trusted) >= ours.quorums.time;
+        // One empty disk that went ahead alone would hold the others up until its clock had run out.
+        let is_new = !self.has_served() && ours.count(|it| !it.has_served) >= ours.quorums.time;
+        let needs = (!is_new && !self.is_released && !is_trusted).then_some(ours.quorums.strong);
         let mut proposal = Proposal { is_restart: true, needs, ..self.follow(time, offset, now) };
-        if time != wish || !is_from_source {
+        if !is_sources {
             // The others need only be near this time.
             proposal.doubts = Doubts::within(proposal.doubts.blindness + NEAR);
         }
@@ -359,6 +371,7 @@ fn is_enough_to_restart(region: &Region, counts: &dyn Fn(&Report) -> bool) -> bo
     let served = region.count(|it| counts(it) && it.has_served);
     region.count(counts).min(served + 1) >= region.quorums.restart
         || region.count(|it| counts(it) && !it.has_served) >= region.quorums.time
+        || region.count(|it| counts(it) && it.is_trusted) >= region.quorums.time
         || region.count(counts) == region.size
 }
 

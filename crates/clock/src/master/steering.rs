@@ -46,8 +46,8 @@ impl Master {
             Stage::NoSource
         } else {
             if self.ceiling < clock.latest + AHEAD - SAVING || !self.is_witness {
-                self.ceiling = self.ceiling.max(clock.latest + AHEAD);
-                (self.is_witness, self.is_unsaved) = (true, true);
+                self.raise_ceiling(clock.latest);
+                self.is_witness = true;
             }
             self.source.unwatched = Span::ZERO;
             Stage::Saving

@@ -28,6 +28,8 @@ fn lone_master() -> Master {
         has_source: true,
         key: Some(key()),
         boot: 0,
+        host: 0,
+        trusts_disks: false,
         floor: Timestamp::ZERO,
         first_offset: Span::ZERO,
         seed: 0,

@@ -23,6 +23,7 @@ pub struct Layout {
     /// More hosts in each region, whose masters are in no cluster file yet.
     pub spares: usize,
     pub liars: usize,
+    pub trusts_disks: bool,
     /// The width of a source's interval, if there are sources.
     pub source_width: Option<Span>,
     pub source_poll: Span,
@@ -234,6 +235,8 @@ impl Masters {
             has_source: self.layout.source_width.is_some(),
             key: None,
             boot: self.hosts[host].boot,
+            host: host as u128,
+            trusts_disks: self.layout.trusts_disks,
             floor: self.floor,
             first_offset: Span::ZERO,
             seed: self.dice.seed(),

@@ -28,6 +28,8 @@ use troubles::{Climate, Trouble};
 const LOOK: Span = millis(20);
 /// From this seed on, every step reaches some region late, which may be blind to it.
 const HIDDEN_FROM: u64 = 1_000_000_000;
+/// From this one on, the masters trust their disks instead.
+const TRUSTED_FROM: u64 = 2_000_000_000;
 const POLL: Span = millis(100);
 const NODES_PER_REGION: usize = 3;
 /// By then a clock whose counter broke has no request or sample left from before.
@@ -71,7 +73,11 @@ struct Run {
 
 pub fn run_timekeeping(seed: u64, options: Options) -> Verdict {
     let mut dice = Dice::new(seed ^ 0x7469_6d65);
-    let draw = if seed < HIDDEN_FROM { Climate::draw } else { Climate::draw_hidden };
+    let draw = match seed {
+        ..HIDDEN_FROM => Climate::draw,
+        HIDDEN_FROM..TRUSTED_FROM => Climate::draw_hidden,
+        TRUSTED_FROM.. => Climate::draw_trusted,
+    };
     let (climate, layout) = draw(&mut dice, options);
     let mut run = Run::new(layout, dice, options);
     run.narrate(format_args!("{climate:?} {layout:?}"));

@@ -26,6 +26,11 @@ fn seeds_of_steps_that_a_region_is_blind_to_keep_order() {
 }
 
 #[test]
+fn seeds_with_trusted_disks_keep_order() {
+    assert_sound(TRUSTED_FROM..TRUSTED_FROM + 40);
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     assert_sound([
         13_177, 21_073, 21_699, 23_462, 23_834, 29_467, 37_170, 37_887, 38_929, 39_084, 40_260,
@@ -77,6 +82,7 @@ fn begin_with(
         masters,
         spares: 0,
         liars: masters / 2,
+        trusts_disks: false,
         source_width: has_sources.then_some(micros(50)),
         source_poll: millis(490),
         lan_delay: micros(50),
@@ -263,6 +269,60 @@ fn after_a_power_cut_one_old_disk_hides_no_time() -> Ending {
     let misordered = restart_beside_an_old_disk(Some(Mistake::SmallRestartQuorum)).unwrap_err();
     assert_eq!(misordered.check, Check::Clock);
     restart_beside_an_old_disk(None)
+}
+
+/// Master 2 has missed the last 100 s, which master 1 alone remembers.
+fn power_cut_with_trusted_disks(step: Span, loses_disk: bool) -> Result<Run, Violation> {
+    let mut run = begin_with(3, 1, true, None)?;
+    run.masters.layout.trusts_disks = true;
+    (0..3).for_each(|it| run.masters.reload(it));
+    run.masters.stop(2);
+    run.run_for(secs(100))?;
+    (0..3).for_each(|it| run.masters.reboot(it));
+    if loses_disk {
+        run.masters.hosts[1].files = Default::default();
+    }
+    run.step_sources(0..3, step);
+    run.reboot(1..3);
+    run.run_for(secs(15)).map(|()| run)
+}
+
+#[test]
+fn a_bare_quorum_of_trusted_disks_restarts_the_time_only_at_its_sources() -> Ending {
+    assert_eq!(power_cut_with_trusted_disks(Span::ZERO, false)?.offset(), Span::ZERO);
+    for loses_disk in [false, true] {
+        let mut run = power_cut_with_trusted_disks(secs(-60), loses_disk)?;
+        assert!(run.read(0).is_none());
+        run.reboot([0]);
+        run.recover_within(secs(12))?;
+    }
+    Ok(())
+}
+
+/// To each of the two, the other may be a liar that is helping the third to a different time.
+#[test]
+#[should_panic(expected = "it serves")]
+fn known_bug_trusted_masters_wait_for_a_dead_one_if_their_sources_are_behind() {
+    power_cut_with_trusted_disks(secs(-60), false).unwrap().offset();
+}
+
+/// Master 2 is cut off on the old time. The others restart it an hour ahead, and one of them then loses its disk.
+#[test]
+fn an_empty_disk_follows_no_clock_that_a_trusted_quorum_has_left_behind() -> Ending {
+    let mut run = begin_with(3, 1, true, None)?;
+    run.masters.layout.trusts_disks = true;
+    (0..3).for_each(|it| run.masters.reload(it));
+    run.cut_off(2..3, secs(60));
+    run.step_sources(0..3, secs(3_600));
+    run.reboot(0..2);
+    run.run_for(secs(30))?;
+    run.step_sources(0..3, secs(-3_600));
+    run.run_for(secs(5))?;
+    assert!(run.offset() > secs(3_599));
+    run.masters.stop(0);
+    run.masters.hosts[1].files = Default::default();
+    run.reboot([1]);
+    run.run_for(secs(60))
 }
 
 #[test]

@@ -65,6 +65,7 @@ impl Climate {
             masters,
             spares: usize::from(!has_liars && dice.percent(30)),
             liars,
+            trusts_disks: false,
             source_width: (sources != None).then(|| dice.scaled(micros(10), widest)),
             source_poll: millis(dice.pick(&[90, 490])),
             lan_delay: dice.scaled(micros(5), micros(500)),
@@ -74,6 +75,12 @@ impl Climate {
         let has_bad_disk = !has_liars && dice.percent(50);
         let [has_outages, has_cuts] = [(); 2].map(|()| dice.percent(65));
         (Self { sources, has_liars, has_bad_disk, has_outages, has_cuts }, layout)
+    }
+
+    /// A disk is then lost but never put back, and a liar misstates the time but not its ceiling.
+    pub fn draw_trusted(dice: &mut Dice, options: Options) -> (Self, Layout) {
+        let (climate, layout) = Self::draw(dice, options);
+        (Self { has_outages: true, ..climate }, Layout { trusts_disks: true, ..layout })
     }
 
     /// Two regions that have not seen a step keep order only while they hear one that has.
@@ -246,14 +253,14 @@ impl Run {
     }
 
     fn lie(&mut self) {
-        let Layout { regions, liars, .. } = self.masters.layout;
+        let Layout { regions, liars, trusts_disks, .. } = self.masters.layout;
         let (size, kind) = (self.dice.scaled(micros(5), secs(10)), self.dice.below(8));
         let by = self.dice.either_way(size);
         self.note("time: lies", (kind, by.to_string()));
         for (region, place) in (0..regions * liars).map(|it| (it / liars, it % liars)) {
             let (host, raw) = (self.masters.host(region, place), self.masters.raw());
             self.masters.inject(host, Fault::Heal);
-            self.masters.hosts[host].is_mirror = kind > 4;
+            self.masters.hosts[host].is_mirror = kind > 4 && !trusts_disks;
             match kind {
                 0 => self.masters.inject(host, Fault::Lie(Lie::Offset(by))),
                 1 => self.masters.inject(host, Fault::Lie(Lie::Narrow(by))),
@@ -276,6 +283,7 @@ impl Run {
         ];
         let Some(&path) = path.get(kind.saturating_sub(1)) else { return };
         self.note(path, (&hosts, (until - now).to_string()));
+        let trusts_disks = self.masters.layout.trusts_disks;
         for host in hosts {
             let region = self.masters.hosts[host].region;
             if self.masters.layout.regions > 2
@@ -290,7 +298,7 @@ impl Run {
             match kind {
                 0 | 1 => {
                     if is_bad {
-                        let old = if self.dice.percent(70) {
+                        let old = if self.dice.percent(70) && !trusts_disks {
                             it.other_files.clone()
                         } else {
                             Files::default()

@@ -16,6 +16,7 @@ pub(super) fn of_shape(shape: &Shape, options: Options, dice: &mut Dice) -> Mast
         masters: shape.masters(),
         spares: 0,
         liars: shape.liars,
+        trusts_disks: shape.limits.trusts_disks,
         source_width: Some(shape.clock_width),
         source_poll: millis(90),
         lan_delay: shape.lan_delay,

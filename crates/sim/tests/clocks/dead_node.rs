@@ -509,10 +509,8 @@ fn known_bug_a_host_with_one_of_three_masters_reboots_slowly_beside_a_dead_host(
     assert!(bank.world.now() - back < ms(3_000), "the clocks wait for the rebooted master");
 }
 
-/// The masters ask for an overlap of two in case a disk is old, although the operator has stated that none is.
 #[test]
-#[should_panic(expected = "the masters wait for an operator")]
-fn known_bug_trusted_disks_do_not_let_two_of_three_masters_restart_the_time() {
+fn trusted_disks_let_two_of_three_masters_restart_the_time() {
     let mut shape = Shape { liars: 1, lanes: 2, ..Shape::default() };
     shape.limits.trusts_disks = true;
     let mut bank = Bank::open(shape, None).unwrap();

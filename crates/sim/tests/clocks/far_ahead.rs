@@ -132,10 +132,8 @@ fn nodes_that_restart_while_the_sources_are_years_ahead_do_not_stop_the_ledger()
     assert_payments_resume(bank);
 }
 
-/// They prove that time past. A higher floor of the masters ends the wait.
 #[test]
-#[should_panic(expected = "the ledger waits for the wrong time")]
-fn known_bug_two_clocks_that_are_years_ahead_alike_stop_the_ledger() {
+fn two_clocks_that_are_years_ahead_alike_do_not_stop_the_ledger() {
     let mut bank = Bank::open(Shape::default(), None).unwrap();
     for node in 0..2 {
         bank.world.inject(Fault::Delusion { node, by: YEAR, length: ms(2_000) });

@@ -48,6 +48,20 @@ fn known_bug_a_master_that_is_frozen_beside_dead_ones_stops_the_time() {
     }
 }
 
+#[test]
+fn trusted_disks_end_the_stop_after_a_freeze_beside_dead_masters() -> Result<(), Violation> {
+    for liars in [1, 2] {
+        let mut shape = Shape { liars, ..Shape::default() };
+        shape.limits.trusts_disks = true;
+        let mut bank = Bank::open(shape, None)?;
+        (1..=liars).for_each(|master| kill_master(&mut bank, master));
+        bank.world.run_for(ms(3_000))?;
+        bank.world.inject(Fault::FreezeMaster { region: 0, master: 0, length: ms(200) });
+        assert!(longest_wait(&mut bank, ms(30_000))? < ms(25_000), "{liars}");
+    }
+    Ok(())
+}
+
 /// The frozen one's cover holds its wrong time for 7.5 s more.
 #[test]
 fn a_release_ends_the_stop_after_a_freeze_beside_dead_masters() -> Result<(), Violation> {

@@ -60,6 +60,7 @@ impl LocalMasters {
                 liars: (count - 1) / 2,
                 upstream: upstream.clone(),
                 floor: Timestamp::ZERO,
+                trusts_disks: false,
             };
             MasterServer::start_on(
                 socket,

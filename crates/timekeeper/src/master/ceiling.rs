@@ -9,7 +9,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use meridian_clock::master::Saved;
+use meridian_time::Generation;
 use ring::digest::{SHA256, digest};
+use serde::Serialize;
 
 use super::{CHORES, Shared};
 use crate::generation;
@@ -21,7 +23,16 @@ const COPY_BYTES: usize = 16 << 10;
 /// Differs whenever a saved reading of the counter has lost its meaning: on another host, after a reboot, or after a restore.
 pub(super) fn boot() -> io::Result<u128> {
     let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-    let whence = serde_json::to_vec(&(boot, nix::unistd::gethostname()?, generation::at_start()))?;
+    name_here(&(boot, generation::at_start()))
+}
+
+/// The same, but not after a reboot, at which VMClock counts anew.
+pub(super) fn host() -> io::Result<u128> {
+    name_here(&Generation { vmclock: None, ..generation::at_start() })
+}
+
+fn name_here(since: &impl Serialize) -> io::Result<u128> {
+    let whence = serde_json::to_vec(&(nix::unistd::gethostname()?, since))?;
     Ok(u128::from_le_bytes(
         *digest(&SHA256, &whence).as_ref().first_chunk().expect("it has 32 bytes"),
     ))

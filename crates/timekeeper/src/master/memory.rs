@@ -59,6 +59,7 @@ fn a_master_takes_the_counts_over_from_its_last_process() {
             liars: 0,
             upstream: crate::Upstream::Nothing,
             floor: meridian_time::Timestamp::ZERO,
+            trusts_disks: false,
         };
         let files = MasterFiles { ceiling, counts, epoch };
         let master =

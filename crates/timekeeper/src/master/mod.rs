@@ -43,6 +43,8 @@ pub struct MasterOptions {
     pub upstream: Upstream,
     /// It tells no time below this.
     pub floor: Timestamp,
+    /// The operator's word that no disk is ever put back from a copy.
+    pub trusts_disks: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -92,6 +94,8 @@ impl MasterOptions {
             has_source: self.upstream != Upstream::Nothing,
             key: None,
             boot,
+            host: ceiling::host()?,
+            trusts_disks: self.trusts_disks,
             floor: self.floor,
             first_offset: Span::ZERO,
             seed: os::random(),

@@ -80,7 +80,14 @@ fn lone_master(
 ) -> MasterServer {
     let [ceiling, counts, epoch] = ["ceiling", "counts", "epoch"].map(|it| folder.join(it));
     let masters = vec![(0, TimeSource::at("master", private_address(), None))];
-    let options = MasterOptions { masters, me: 0, liars: 0, upstream, floor: Timestamp::ZERO };
+    let options = MasterOptions {
+        masters,
+        me: 0,
+        liars: 0,
+        upstream,
+        floor: Timestamp::ZERO,
+        trusts_disks: false,
+    };
     MasterServer::start(listen, keys, &MasterFiles { ceiling, counts, epoch }, options).unwrap()
 }
 
