@@ -31,14 +31,14 @@ Region A sees a step of 8 ms while B is without its sources for 45 s. In one run
 So A must keep both times in its cover in the first run too, for good. It ends with a step that is too large to hide, since sources take their steps in turn, or with `meridian master --settle`.
 A region that sets its clocks from afar is blind by half the round trip, and so 30 ms between regions that are 60 ms apart. A leap second is never in doubt. Release 0.4.0 paid nothing here, and misordered in the second run.
 
+The same goes for a step of A's sources that is put back before B has had it. We first let the two count as none, since that looks like a glitch. In seed 1000010794 B then took the first of them unawares. So A now remembers them too.
+Many small steps that reach the regions seconds apart also stay in doubt, since B may lack the last few.
+
 ## What is impossible
 
 Let the step reach B *first*, during that holdover, and A a minute later. For that minute no master has seen anything. The same readings arise with no step at all, if B's counters run 8 ms slow or fast in 45 s, which is within their 200 ppm.
 Order in the one run would take a cover of the whole drift in the other: for good, after every holdover and every reboot of a region, since the step may be any time late. That is [the quorum of regions](order-across-regions.md) by another name.
 The same holds between B and a third region while neither hears A. The model's `DEAF` shows it.
-
-One form is a choice. A sees a step and its undoing, and the regions agree again. Later B takes the first of the two unawares. Seed 1000010794 drew that, and the seeds now leave it out.
-A could remember both for good. But it looks like a glitch of A's sources, and then B's next power cut, months later, would slow every payment until an operator came. So an undone step counts as none.
 
 Release 0.4.0 survived none of these runs. It promised order only for steps within 5 s, and its own test misordered under a step of 20 ms that every master saw, 15 s late.
 

@@ -6,7 +6,7 @@
  * What must hold: the covers of any two regions overlap.
  *
  * One master stands for each region, and its reports are fresh. With DEAF, a region need not hear of a step as it
- * takes it unawares. Left out: drift, which `cover.pml` has, and a step that undoes the last exactly, which counts as none.
+ * takes it unawares. Left out: drift, which `cover.pml` has.
  */
 #ifndef N
 #define N 3
@@ -23,6 +23,11 @@
 #define source(r) line[taken[r]]
 /* How far the source of r is ahead of one that has taken only `k` steps, by what r has booked. */
 #define lag(r, k) lags[(r) * STEPS + (k)]
+#ifdef FORGETS_AN_UNDONE_STEP
+#define is_forgotten(lag) ((lag) == 0)
+#else
+#define is_forgotten(lag) false
+#endif
 #define radius(a, b) (blind[a] + blind[b])
 #define is_alike(a, b) (abs(offset[a] - offset[b]) <= radius(a, b))
 
@@ -74,10 +79,8 @@ active proctype regions() {
         select (me : 0 .. N - 1);
         if
         :: me == 0 && taken[0] < STEPS ->
-            if :: by = 2 :: by = -1 :: by = 9 fi;
-            ok = 1;
-            for (k : 0 .. taken[0]) { ok = ok && line[k] != source(0) + by }
-            if :: ok -> d_step { line[taken[0] + 1] = source(0) + by; taken[0]++; book(0) } :: else fi
+            if :: by = 2 :: by = -1 :: by = -2 :: by = 9 fi;
+            d_step { line[taken[0] + 1] = source(0) + by; taken[0]++; book(0) }
         :: taken[me] < taken[0] ->
             by = line[taken[me] + 1] - source(me); taken[me]++;
             if
@@ -95,7 +98,7 @@ active proctype regions() {
                 ok = ok && is_alike(me, r);
 #ifndef TRUSTS_THE_BLIND
                 for (k : 0 .. pending[me] - 1) {
-                    ok = ok && (r == me || abs(offset[r] - offset[me] - lag(me, k)) > radius(me, r))
+                    ok = ok && (r == me || is_forgotten(lag(me, k)) || abs(offset[r] - offset[me] - lag(me, k)) > radius(me, r))
                 }
 #endif
             }

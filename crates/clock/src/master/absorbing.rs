@@ -20,7 +20,7 @@ pub const ABSORB_PPM: i64 = 100;
 const LEAD_MAX: Span = Span::from_micros(300);
 /// Offsets that differ by no more than this and their masters' blindness may be of the same steps.
 const ALIKE: Span = LEAD_MAX.ppm(2_000_000);
-const FAR_MARGIN_MAX: Span = Span::from_millis(2);
+pub(super) const FAR_MARGIN_MAX: Span = Span::from_millis(2);
 
 impl Master {
     /// What its cover always adds. A step that two such margins hold need not be waited for.
@@ -46,8 +46,9 @@ impl Master {
             |it: &Report| apart(it).is_some_and(|it| it.0 <= Span::ZERO && Span::ZERO <= it.1);
         let (lags, margin) = (self.source.lags, self.far_margin(now));
         let has_our_steps = |it: &Report| {
-            let mut lags = lags.beyond(margin + it.far_margin - LEAD_MAX);
-            is_alike(it) && lags.all(|lag| apart(it).and_then(|it| common(it, lag)).is_none())
+            let may_have =
+                |lag| lags.is_undone || apart(it).and_then(|it| common(it, lag)).is_some();
+            is_alike(it) && !lags.beyond(margin + it.far_margin - LEAD_MAX).any(may_have)
         };
         if regions[1..].iter().all(|it| it.count(has_our_steps) >= it.quorums.time)
             || self.planted.is(Mistake::TrustsTheBlind)

@@ -3,30 +3,46 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::Span;
 
+use super::absorbing::FAR_MARGIN_MAX;
 use super::source::SLIP_MAX;
+
+/// No two regions' margins hold a larger step.
+const HELD_MAX: Span = FAR_MARGIN_MAX.ppm(2_000_000);
 
 /// From the least to the greatest.
 pub(crate) type Range = (Span, Span);
 
 /// How far this master's source is ahead of one that has taken only the first few of its steps, or none.
-/// It keeps one range for each way, and one for what is too small to count until more steps add to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Lags([Option<Range>; 3]);
+pub(crate) struct Lags {
+    /// One for each way, and between them one for what is too small to count until more steps add to it.
+    ranges: [Option<Range>; 3],
+    /// Whether later steps have about undone earlier ones. A source that has taken none then looks like one that has taken all.
+    pub is_undone: bool,
+}
 
 impl Lags {
     pub fn after(self, step: Span) -> Self {
-        let earlier = self.0.into_iter().flatten().chain([(Span::ZERO, Span::ZERO)]);
-        earlier.map(|it| shifted(it, step)).fold(Self::default(), Self::with)
+        let undoes = |lag: Range| {
+            (lag.0 < Span::ZERO) != (step < Span::ZERO)
+                && common(shifted(lag, step), around(Span::ZERO, HELD_MAX)).is_some()
+        };
+        let is_undone = self.ranges().any(undoes) || self.is_undone && step.abs() <= HELD_MAX * 2;
+        let earlier = self.ranges.into_iter().flatten().chain([(Span::ZERO, Span::ZERO)]);
+        earlier.map(|it| shifted(it, step)).fold(Self { is_undone, ..Self::default() }, Self::with)
     }
 
     pub fn merged(self, other: Self) -> Self {
-        other.0.into_iter().flatten().fold(self, Self::with)
+        let is_undone = self.is_undone || other.is_undone;
+        other.ranges.into_iter().flatten().fold(Self { is_undone, ..self }, Self::with)
     }
 
     /// Those that are larger than `least`, either way.
     pub fn beyond(self, least: Span) -> impl Iterator<Item = Range> {
         let [below, _, above] = sides(least);
-        [(self.0[0], below), (self.0[2], above)].into_iter().filter_map(|it| common(it.0?, it.1))
+        [(self.ranges[0], below), (self.ranges[2], above)]
+            .into_iter()
+            .filter_map(|it| common(it.0?, it.1))
     }
 
     pub fn ranges(self) -> impl Iterator<Item = Range> {
@@ -38,7 +54,7 @@ impl Lags {
     }
 
     fn with(mut self, range: Range) -> Self {
-        for (kept, side) in self.0.iter_mut().zip(sides(SLIP_MAX)) {
+        for (kept, side) in self.ranges.iter_mut().zip(sides(SLIP_MAX)) {
             *kept = kept.iter().copied().chain(common(range, side)).reduce(hull);
         }
         self
@@ -79,5 +95,8 @@ fn small_steps_add_up_and_a_step_that_is_undone_still_counts() {
     assert_eq!(after(&[900]), []);
     assert_eq!(after(&[900, 900, 900]), [(1_800, 2_700)]);
     assert_eq!(after(&[5_000, -5_000]), [(-5_000, -5_000)]);
+    let [up, down, far] = [5, -5, 1_000].map(Span::from_millis);
+    let undone = Lags::default().after(up).after(down);
+    assert!(undone.is_undone && !undone.after(far).is_undone);
     assert_eq!(after(&[5_000, 1_000_000]), [(1_000_000, 1_005_000)]);
 }

@@ -22,7 +22,9 @@ fn seeds_keep_order_and_truth_and_recover() {
 
 #[test]
 fn seeds_of_steps_that_a_region_is_blind_to_keep_order() {
-    assert_sound((HIDDEN_FROM..HIDDEN_FROM + 40).chain([HIDDEN_FROM + 20_210]));
+    assert_sound(
+        (HIDDEN_FROM..HIDDEN_FROM + 40).chain([10_794, 20_210].map(|it| HIDDEN_FROM + it)),
+    );
 }
 
 #[test]
@@ -502,6 +504,19 @@ fn a_region_that_was_blind_allows_for_a_step_that_another_has_seen() -> Ending {
     run.lose_sources(5..10, secs(45));
     run.step_sources(0..10, millis(8));
     run.run_for(secs(200))
+}
+
+#[test]
+fn a_step_that_was_undone_may_still_reach_a_region_that_is_blind() -> Ending {
+    let mut run = begin(2, true, None)?;
+    for by in [8, -8] {
+        run.step_sources(0..5, millis(by));
+        run.run_for(secs(20))?;
+    }
+    assert!(run.masters.status(0).unwrap().awaits_step);
+    run.lose_sources(5..10, secs(45));
+    run.step_sources(5..10, millis(8));
+    run.run_for(secs(100))
 }
 
 /// The step is larger than a cover holds, and hides in ten minutes of drift.

@@ -224,15 +224,6 @@ impl Run {
         let size = self.dice.scaled(millis(2), most);
         let by = self.dice.either_way(size);
         let lates = [(); 3].map(|()| secs(1) + self.dice.scaled(millis(100), secs(120)));
-        // Steps that undo each other count as none, so the watcher would not be the first to see them.
-        let earlier = self.masters.hosts[hosts[0]].source.steps.iter().rev();
-        let mut sum = by;
-        if earlier.map(|it| it.1).any(|step| {
-            sum += step;
-            sum.abs() < millis(4)
-        }) {
-            return Ok(());
-        }
         self.note("time: hidden steps", (by.to_string(), lates));
         for it in &mut self.masters.hosts {
             let at = if it.region == watcher { now } else { now + lates[it.region] };
