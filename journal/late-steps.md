@@ -22,6 +22,7 @@ Reading the code for this found one more misorder, which no seed could draw. A r
 |---|---|
 | A fixed, small tolerance for alike offsets | A copied offset is exactly equal. And a leap second that was booked during a holdover is off by milliseconds, so it would never be absorbed. |
 | A region that was blind never agrees | One power cut would end all absorbing. Blindness matters only for steps that are smaller than it. |
+| Margins that hold any step that a master can miss, so that fewer stay in doubt | They took a leased read at home to 9 ms, and every healthy commit would pay for a rare step. |
 | Take a step to have arrived after an hour | That is the old assumption with a longer time. |
 | Take it to have arrived once the blind region books an equal step | It may have missed the first of two equal steps, and be the first to see the second. |
 

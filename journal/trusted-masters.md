@@ -4,12 +4,13 @@
 
 ## A power cut that kills one of three masters
 
-`trust_disks` promises that any majority serves, but the masters waited for all three in case a disk was old. Now a quorum that has kept its disks, on the same hosts, restarts the time. The first idea was only to lower that quorum. It was wrong twice.
+`trust_disks` promises that any majority serves, but the masters waited for all three in case a disk was old. Now a quorum that has kept its disks, on the same hosts, restarts the time. The first idea was only to lower that quorum. It was wrong three times.
 
 | what went wrong | how we knew | the rule |
 |---|---|---|
 | A two-faced liar can help each of the other two to a different time. | It is why a restart had taken a strong quorum. | A bare quorum restarts only at its sources' time, which both would choose. |
 | A and B restart the time while C is cut off. A loses its disk, and follows C's old clock. | `restart.pml` found it at once. | It takes a quorum that has kept its disks to follow a clock. A master that sets its clock also learns of the last restart. |
+| The quorum restarts above the floor of a master that is still silent, and so 10 s ahead of honest sources. | Seed 2000011079. | It waits for that floor to pass. |
 
 The second rule has a price: with `trust_disks`, an empty disk beside a dead master now waits for an operator. The learning of restarts rests on an argument about five masters. The model is too short to miss it, and a longer one did not end in three minutes.
 A story for this also showed that a master with an empty disk took a new time with a smaller quorum than its peers asked for. It was then alone, and held them up for 14 s.

@@ -26,8 +26,8 @@ impl Master {
     /// What its cover always adds. A step that two such margins hold need not be waited for.
     pub(super) fn far_margin(&self, now: Monotonic) -> Span {
         let has_far = self.links.iter().any(|it| it.peer.region != self.region());
-        let least = self.source.least_blindness(now).unwrap_or(FAR_MARGIN_MAX);
-        (least + LEAD_MAX).min(FAR_MARGIN_MAX) * i64::from(has_far)
+        let width = self.source.width(now).unwrap_or(FAR_MARGIN_MAX);
+        (width + LEAD_MAX).min(FAR_MARGIN_MAX) * i64::from(has_far)
     }
 
     /// The operator's word that the sources of all regions have taken the steps which this master has seen.

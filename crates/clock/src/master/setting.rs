@@ -321,7 +321,10 @@ impl Master {
         let own = source.unwrap_or(Interval::point(system)).shifted(offset);
         let by = floor - own.middle();
         // One with an empty disk has kept no silence, which the floor of a rebooted peer allows for.
-        let wait_max = if self.has_served() { WAIT_MAX } else { WAIT_MAX + QUIET };
+        // So does that of a peer that is still silent.
+        let are_quiet =
+            std::iter::once(ours).chain(far).flat_map(|it| &it.reports).all(|it| it.is_quiet);
+        let wait_max = if self.has_served() && are_quiet { WAIT_MAX } else { WAIT_MAX + QUIET };
         let wish = if by <= Span::ZERO {
             own
         } else if by <= wait_max {

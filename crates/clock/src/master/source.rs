@@ -180,7 +180,7 @@ impl Source {
 
     /// See [`Report::blindness`](crate::message::Report::blindness).
     pub fn blindness(&self, now: Monotonic) -> Option<Span> {
-        self.least_blindness(now).map(|it| it.max(self.blindness_so_far(now)))
+        self.width(now).map(|it| (it * 2 + POLL_DRIFT).max(self.blindness_so_far(now)))
     }
 
     /// It grows while the source is lost.
@@ -190,10 +190,9 @@ impl Source {
         lost.max(self.doubt).max(self.missed[0]).max(self.missed[1])
     }
 
-    /// The largest step that it can miss even while it hears its source.
-    pub fn least_blindness(&self, now: Monotonic) -> Option<Span> {
-        let known = self.known.filter(|it| now - it.at <= LOST_AFTER)?;
-        Some(known.interval.width() * 2 + POLL_DRIFT)
+    /// That of its sample, unless the source is lost.
+    pub fn width(&self, now: Monotonic) -> Option<Span> {
+        self.known.filter(|it| now - it.at <= LOST_AFTER).map(|it| it.interval.width())
     }
 }
 

@@ -29,7 +29,7 @@ fn seeds_of_steps_that_a_region_is_blind_to_keep_order() {
 
 #[test]
 fn seeds_with_trusted_disks_keep_order() {
-    assert_sound(TRUSTED_FROM..TRUSTED_FROM + 40);
+    assert_sound((TRUSTED_FROM..TRUSTED_FROM + 40).chain([TRUSTED_FROM + 11_079]));
 }
 
 #[test]
