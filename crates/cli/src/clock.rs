@@ -9,7 +9,7 @@ use meridian_fleet::disk::DiskFault;
 use meridian_time::{ERROR_BOUND_MAX, Interval, Span};
 use meridian_timekeeper::{Clock, ClockOptions, Diagnostics, Fault, cluster, run_until_terminated};
 
-use crate::common::{ClusterArg, Output, Usage, table};
+use crate::common::{ClusterArg, Output, ProcessArgs, Usage, table};
 use crate::operate::masters;
 
 #[derive(clap::Args)]
@@ -54,10 +54,7 @@ pub fn reference(args: ReferenceArgs) -> anyhow::Result<()> {
 #[derive(clap::Args)]
 pub struct MasterArgs {
     #[command(flatten)]
-    cluster: ClusterArg,
-    /// Which of the file's masters this is.
-    #[arg(long)]
-    name: String,
+    process: ProcessArgs,
     /// Let the running master restart the time without the masters that it waits for, and exit. If those have told a
     /// later time, and the sources are behind that, timestamps can go back.
     #[arg(long)]
@@ -72,22 +69,19 @@ pub struct MasterArgs {
 }
 
 pub fn master(args: MasterArgs) -> anyhow::Result<()> {
-    let file = args.cluster.load()?;
+    let (name, file) = args.process.load()?;
     if args.release {
-        cluster::release_master(&file, &args.name)?;
-        eprintln!("Released {}. `meridian status` shows when it serves.", args.name);
+        cluster::release_master(&file, &name)?;
+        eprintln!("Released {name}. `meridian status` shows when it serves.");
         return Ok(());
     } else if args.settle {
-        cluster::settle_master(&file, &args.name)?;
-        eprintln!(
-            "Settled {}. The offset shrinks once the other masters are settled too.",
-            args.name
-        );
+        cluster::settle_master(&file, &name)?;
+        eprintln!("Settled {name}. The offset shrinks once the other masters are settled too.");
         return Ok(());
     }
     run_until_terminated(|| {
-        let (master, fault_port) = cluster::start_master(&file, &args.name, args.insecure)?;
-        tracing::info!(address = %master.server.address(), "{} is listening", args.name);
+        let (master, fault_port) = cluster::start_master(&file, &name, args.insecure)?;
+        tracing::info!(address = %master.server.address(), "{name} is listening");
         Ok((master, fault_port))
     })
 }

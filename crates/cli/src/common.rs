@@ -5,15 +5,54 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::error::{ContextKind, ContextValue, ErrorKind};
-use meridian_cluster::ClusterFile;
+use meridian_client::Credentials;
+use meridian_cluster::{Address, ClusterFile, HOST_FILE_NAME, HostFile, TOKEN_VARIABLE};
 use tracing_subscriber::EnvFilter;
+
+/// Where a real host keeps its host file, state and data, unless it is told otherwise.
+pub const HOST_FOLDER: &str = "/var/lib/meridian";
+const DISCOVERY_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct ClusterArg {
     /// The cluster file. Credentials are read from the folder that it names, or from MERIDIAN_TOKEN.
+    /// A client may give some nodes' addresses in its place, as HOST:PORT,HOST:PORT.
     #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
     pub cluster: PathBuf,
+    /// The cluster's ca.pem, if --cluster is an address.
+    #[arg(long, env = "MERIDIAN_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+}
+
+/// Which process of which cluster a server is to be.
+#[derive(clap::Args)]
+pub struct ProcessArgs {
+    /// The host's folder, as `meridian join` has set it up. It takes the place of --cluster and --name.
+    #[arg(long, conflicts_with = "name")]
+    dir: Option<PathBuf>,
+    /// The host file, if that is not host.toml in --dir. It is never written.
+    #[arg(long, value_name = "FILE", requires = "dir")]
+    host_file: Option<PathBuf>,
+    /// The cluster file, for a host that has no host file. Keys are read from the folder that it names.
+    #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE", required_unless_present = "dir")]
+    cluster: Option<PathBuf>,
+    /// Which process of that file to be.
+    #[arg(long, required_unless_present = "dir")]
+    name: Option<String>,
+}
+
+impl ProcessArgs {
+    pub fn load(&self) -> anyhow::Result<(String, ClusterFile)> {
+        Ok(match (&self.dir, &self.cluster, &self.name) {
+            (Some(dir), ..) => {
+                HostFile::open(&self.host_file.clone().unwrap_or(dir.join(HOST_FILE_NAME)), dir)?
+            }
+            (_, Some(file), Some(name)) => (name.clone(), ClusterFile::load(file)?),
+            _ => unreachable!("the parser requires both"),
+        })
+    }
 }
 
 /// The parser says that `--cluster` is missing, but not that a variable can take its place.
@@ -29,7 +68,33 @@ pub fn with_cluster_tip(mut error: clap::Error) -> clap::Error {
 
 impl ClusterArg {
     pub fn load(&self) -> anyhow::Result<ClusterFile> {
-        Ok(ClusterFile::load(&self.cluster)?)
+        let words = self.cluster.to_str().filter(|_| !self.cluster.exists());
+        match words.and_then(|it| it.split(',').map(|it| it.trim().parse().ok()).collect()) {
+            Some::<Vec<Address>>(addresses) => self.fetch(&addresses),
+            None => Ok(ClusterFile::load(&self.cluster)?),
+        }
+    }
+
+    fn fetch(&self, addresses: &[Address]) -> anyhow::Result<ClusterFile> {
+        let credentials = match (&self.ca, std::env::var(TOKEN_VARIABLE)) {
+            (Some(path), Ok(token)) => {
+                let ca_pem = std::fs::read_to_string(path);
+                let ca_pem = ca_pem.with_context(|| format!("cannot read {}", path.display()))?;
+                Some(Credentials { ca_pem, token })
+            }
+            (None, Err(_)) => None,
+            _ => anyhow::bail!(Usage(format!("an address takes both --ca and {TOKEN_VARIABLE}"))),
+        };
+        let found = meridian_client::discover(addresses, credentials.as_ref(), DISCOVERY_WAIT);
+        // The caller may be in a runtime already.
+        let found = std::thread::scope(|it| it.spawn(|| meridian_fleet::block_on(found)).join());
+        let found = found.expect("it does not panic").with_context(|| match credentials {
+            Some(_) => "cannot ask for the cluster".into(),
+            None => {
+                format!("cannot ask for the cluster; one with keys takes --ca and {TOKEN_VARIABLE}")
+            }
+        })?;
+        Ok(ClusterFile { authority_file: Some(self.ca.clone().unwrap_or_default()), ..found })
     }
 }
 
@@ -87,13 +152,13 @@ fn within_reach(time: Duration) -> anyhow::Result<Duration> {
 pub struct Usage(pub String);
 
 pub fn exit_code(error: &anyhow::Error) -> ExitCode {
-    use meridian_cluster::Error::{BadChange, Exposed, Faulty, NoSuch};
+    use meridian_cluster::Error::{BadChange, Exposed, Faulty, NoCopy, NoSuch};
     let misuse = |cause: &(dyn std::error::Error + 'static)| {
         cause.is::<Usage>()
             || cause.is::<meridian_timekeeper::generation::Unprotected>()
             || matches!(
                 cause.downcast_ref(),
-                Some(Faulty { .. } | BadChange { .. } | NoSuch { .. } | Exposed(_))
+                Some(Faulty { .. } | BadChange { .. } | NoSuch { .. } | Exposed(_) | NoCopy)
             )
     };
     if let Some(meridian_node::OpenError::Failed { .. }) = error.downcast_ref() {
@@ -106,8 +171,9 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
 /// heard only if `MERIDIAN_LOG` names them.
 const QUIET_LIBRARIES: &str = "h2=off,hyper=off,rustls=off,tonic=off,axum=off";
 
-/// Operators send a daemon SIGHUP to have it read its files again, and do not expect it to end.
-pub fn ignore_hangups() -> anyhow::Result<()> {
+pub fn become_a_daemon() -> anyhow::Result<()> {
+    meridian_fleet::take_the_programs_name();
+    // Operators send a daemon SIGHUP to have it read its files again, and do not expect it to end.
     // SAFETY: ignoring a signal installs no handler.
     let previous = unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
     anyhow::ensure!(previous != libc::SIG_ERR, std::io::Error::last_os_error());

@@ -46,6 +46,12 @@ enum Command {
     Status(status::Args),
     /// Add nodes, and move their share of the replicas to them.
     AddNode(resize::AddArgs),
+    /// Let a node's or master's host fetch its keys and the cluster, by a token for one use.
+    Invite(operate::join::InviteArgs),
+    /// Set this host up as a process of a cluster, and run that.
+    Join(operate::join::JoinArgs),
+    /// Change settings or addresses on every host, or show the settings.
+    Set(operate::set::Args),
     /// Move every replica off some nodes, for good.
     Drain(resize::DrainArgs),
     /// Give all that a node holds to a new one.
@@ -115,6 +121,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Init(args) => init::run(args),
         Command::Status(args) => status::run(args),
         Command::AddNode(args) => resize::add(args),
+        Command::Invite(args) => operate::join::invite(args),
+        Command::Join(args) => operate::join::join(args),
+        Command::Set(args) => operate::set::run(args),
         Command::Drain(args) => resize::drain(args),
         Command::Replace(args) => resize::replace(args),
         Command::MoveMasters(args) => operate::move_masters::run(args),
@@ -130,12 +139,12 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Cert(args) => operate::cert::run(args),
         Command::Placement(args) => placement::run(args),
         // Its processes.
-        Command::Reference(args) => common::ignore_hangups().and_then(|()| clock::reference(args)),
-        Command::Master(args) => common::ignore_hangups().and_then(|()| clock::master(args)),
+        Command::Reference(args) => common::become_a_daemon().and_then(|()| clock::reference(args)),
+        Command::Master(args) => common::become_a_daemon().and_then(|()| clock::master(args)),
         Command::Clockbound(args) => {
-            common::ignore_hangups().and_then(|()| clock::clockbound(args))
+            common::become_a_daemon().and_then(|()| clock::clockbound(args))
         }
-        Command::Node(args) => common::ignore_hangups().and_then(|()| node::run(args)),
+        Command::Node(args) => common::become_a_daemon().and_then(|()| node::run(args)),
         Command::Fault(args) => clock::fault(args),
         Command::Clock(args) => clock::show(args),
         // The client API.

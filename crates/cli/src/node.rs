@@ -7,15 +7,12 @@ use meridian_backup::Location;
 use meridian_node::{ArchiveOptions, LogOutput, Options};
 
 use crate::backup::KeyArg;
-use crate::common::{ClusterArg, Usage, duration};
+use crate::common::{ProcessArgs, Usage, duration};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    cluster: ClusterArg,
-    /// Which node of the cluster file to be.
-    #[arg(long)]
-    name: String,
+    process: ProcessArgs,
     /// Format the data folder for a new cluster, and exit. Never use it for a node that lost its
     /// disk: start that one plainly, and its peers refill it.
     #[arg(long)]
@@ -51,13 +48,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let cluster = args.cluster.load()?;
+    let (name, cluster) = args.process.load()?;
     if args.create {
-        return meridian_node::create(&cluster, &args.name);
+        return meridian_node::create(&cluster, &name);
     } else if args.take_file {
-        return meridian_node::take_file(&cluster, &args.name);
+        return meridian_node::take_file(&cluster, &name);
     }
-    let cluster = meridian_node::caught_up(&cluster, &args.name)?;
+    let cluster = meridian_node::caught_up(&cluster, &name)?;
     // In every build, a broken promise stops the process and not just one of its threads.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -79,13 +76,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (location, backup) = (locate(args.archive)?, locate(args.show_backup)?);
     let age = args.archive_after.map(Into::into);
     let archive = location.map(|location| ArchiveOptions { location, key, age });
-    meridian_heap::warm_up(cluster.node(&args.name)?.1.lanes);
+    meridian_heap::warm_up(cluster.node(&name)?.1.lanes);
     meridian_heap::watch_growth()?;
     if let Err(error) = meridian_heap::buffers::reserve() {
         tracing::warn!(%error, "with no addresses for a heap of their own, callers can keep more memory than their limits");
     }
     LogOutput::start_queue()?;
-    let Err(error) = meridian_node::run(cluster, &args.name, options, archive, backup);
+    let Err(error) = meridian_node::run(cluster, &name, options, archive, backup);
     LogOutput::drain();
     Err(error)
 }

@@ -36,6 +36,8 @@ pub struct Dialer {
     cluster_id: String,
     known: RwLock<Known>,
     pub keyring: Keyring,
+    /// See [`ApiVerifier::of_no_authority`].
+    pub is_joining: bool,
 }
 
 struct Known {
@@ -81,7 +83,7 @@ impl Dialer {
             revoked: revoked.collect(),
             members: None,
         };
-        Self { cluster_id: cluster.id.clone(), known: known.into(), keyring }
+        Self { cluster_id: cluster.id.clone(), known: known.into(), keyring, is_joining: false }
     }
 
     /// For nodes of which only the addresses are known.
@@ -101,6 +103,7 @@ impl Dialer {
             cluster_id: String::new(),
             known: known.into(),
             keyring: Keyring::fixed(credentials)?,
+            is_joining: false,
         })
     }
 
@@ -190,6 +193,9 @@ impl Dialer {
         name: &str,
     ) -> Result<Option<(ClientTlsConfig, Arc<ApiVerifier>)>, Cause> {
         let Some(tls) = self.keyring.tls().await else { return Ok(None) };
+        if self.is_joining {
+            return Ok(Some((tls.config.domain_name(name), ApiVerifier::of_no_authority())));
+        }
         let known = self.known();
         let others = (0..).take(known.nodes.len()).filter(|&it| it != node);
         let retired = others.filter(|it| known.active.binary_search(it).is_err()).collect();

@@ -5,13 +5,13 @@
 use std::time::Duration;
 
 use meridian_api::pb;
-use meridian_cluster::{ClusterFile, Role};
+use meridian_cluster::{Address, ClusterFile, HostFile, JoinToken, Role, hash_of};
 use meridian_model::{Format, NodeId};
 use tonic::{Response, Status};
 
 use crate::dial::{Admin, Dialer};
 use crate::keyring::{Holder, Keyring};
-use crate::{Cause, SetupError};
+use crate::{Cause, Credentials, SetupError};
 
 pub struct Courier {
     dialer: Dialer,
@@ -102,6 +102,18 @@ impl Courier {
             .await
     }
 
+    /// Leaves what the token has sealed with a node. It takes an operator.
+    pub async fn invite(
+        &self,
+        node: NodeId,
+        token: &JoinToken,
+        sealed: &[u8],
+    ) -> Result<(), Cause> {
+        let bearer_hash = hash_of(token.bearer().expose().as_bytes()).to_vec();
+        let request = pb::InviteRequest { bearer_hash, sealed: sealed.to_vec() };
+        self.call(node, async |mut admin| admin.invite(request).await).await.map(drop)
+    }
+
     async fn call<R>(
         &self,
         node: NodeId,
@@ -114,4 +126,25 @@ impl Courier {
         };
         tokio::time::timeout(self.patience, exchange).await.unwrap_or(Err(Cause::NoAnswer))
     }
+}
+
+/// What was left for this token with the node at `address`. The node then has it no more.
+pub async fn fetch_host_file(
+    address: &Address,
+    token: &JoinToken,
+    patience: Duration,
+) -> Result<HostFile, SetupError> {
+    let bearer = token.bearer().expose().clone();
+    let credentials = Credentials { ca_pem: String::new(), token: bearer.clone() };
+    let credentials = Some(&credentials).filter(|_| token.is_for_tls());
+    let mut dialer = Dialer::of_seeds(std::slice::from_ref(address), credentials)?;
+    dialer.is_joining = true;
+    let exchange = async {
+        let answer = dialer.connect(0).await?.admin.join(pb::JoinRequest { bearer }).await;
+        let sealed = answer.map_err(|it| Cause::of(&dialer.label(0), &it))?.into_inner().sealed;
+        let forged = || format!("{address} has answered with what this token did not seal");
+        token.open(sealed).ok_or_else(|| Cause::Connection(forged().into()))
+    };
+    let answer = tokio::time::timeout(patience, exchange).await.unwrap_or(Err(Cause::NoAnswer));
+    answer.map_err(|it| SetupError::Discovery(it.into_error(false)))
 }

@@ -66,6 +66,7 @@ impl ClusterFile {
             start_masters: names(only(&self.nodes, |it| it.master_from == Some(epoch))),
             stop_masters: names(only(&self.nodes, |it| it.master_until == Some(epoch))),
             pin: pins.collect(),
+            edits: only(&self.edits, |it| it.epoch == epoch),
             tokens: only(&self.tokens, |it| it.epoch == epoch),
             revoke: only(&self.revocations, |it| it.epoch == epoch),
             write_offs: only(&self.write_offs, |it| it.epoch == epoch),

@@ -98,7 +98,8 @@ impl ClusterFile {
         if let Some(change) = change {
             let (next, text) =
                 (self.with(change)?, change.to_text().map_err(|it| self.faulty(it))?);
-            self.check_fits_a_message(next.to_text()?.len() + text.len())?;
+            let reserve = if change.pin.is_empty() { 0 } else { crate::change::RESERVE_BYTES };
+            self.check_fits_a_message(next.to_text()?.len() + text.len() + reserve)?;
         }
         folder.metadata().map_err(Error::io("find", folder))?;
         let votes = folder.join(VOTES);

@@ -8,10 +8,14 @@ use meridian_model::{GroupId, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::write_off::Fence;
-use crate::{Author, ClusterFile, Error, Grant, Node, Pin, Result, Revocation, Upgrade, pieces};
+use crate::{
+    Author, ClusterFile, Edit, Error, Grant, Node, Pin, Result, Revocation, Upgrade, pieces,
+};
 
 /// A file and a change travel in one message of 4 MiB. Other hosts' copies of the file may be a little longer.
 const TEXT_BYTES_MAX: usize = (4 << 20) - (64 << 10);
+/// Pins leave this much of it, so that a token can still be revoked and a node replaced.
+pub(crate) const RESERVE_BYTES: usize = 512 << 10;
 
 /// What one epoch changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +34,8 @@ pub struct Change {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub stop_masters: Vec<String>,
     pub pin: Vec<Lead>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub edits: Vec<Edit>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub tokens: Vec<Grant>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -101,6 +107,7 @@ impl Change {
             .chain(stopped)
             .chain(marked)
             .chain(pinned)
+            .chain(self.edits.iter().map(|it| format!("sets {it}")))
             .chain(credentials);
         let fences = self
             .write_offs
@@ -126,6 +133,7 @@ impl Change {
         self.start_masters.extend(more.start_masters);
         self.stop_masters.extend(more.stop_masters);
         self.pin.extend(more.pin);
+        self.edits.extend(more.edits);
         self.tokens.extend(more.tokens);
         self.revoke.extend(more.revoke);
         self.write_offs.extend(more.write_offs);
@@ -157,6 +165,11 @@ impl ClusterFile {
             next.nodes[usize::from(id)].survivor.get_or_insert(epoch);
         }
         next.change_masters(change)?;
+        for edit in &change.edits {
+            let refused = |why| Error::BadChange { problem: format!("cannot set {edit}: {why}") };
+            next.apply_edit(edit).map_err(refused)?;
+            next.edits.push(Edit { epoch, ..edit.clone() });
+        }
         next.add_credentials(change);
         next.authors.extend(change.by.clone().map(|token| Author { epoch, token }));
         next.write_offs.extend(change.write_offs.iter().map(|it| Fence { epoch, ..it.clone() }));
@@ -192,6 +205,7 @@ impl ClusterFile {
 
     /// Makes the editors of one copy take turns. The file itself is replaced, so it cannot be the lock.
     pub fn lock_for_change(&self) -> Result<File> {
+        self.check_is_on_disk()?;
         let lock = File::open(self.folder()).and_then(|it| it.lock().map(|()| it));
         lock.map_err(Error::io("lock", self.folder()))
     }

@@ -17,8 +17,12 @@ use crate::{
 
 const HEADER: &str = "\
 # A Meridian cluster. Paths are relative to this file, so it can be copied to every host.
-# Addresses and settings may be edited. Change the nodes only with `meridian add-node`, `drain`,
-# `replace` and `rebalance`: where the data lives is computed from their order and history.
+# `meridian set` changes addresses and settings on every host. Change the nodes only with `add-node`,
+# `drain`, `replace` and `rebalance`: where the data lives is computed from their order and history.
+
+";
+const STATE_HEADER: &str = "\
+# The state of a Meridian cluster, as this host knows it. Edits have no effect: use `meridian set`.
 
 ";
 
@@ -30,7 +34,7 @@ pub struct ClusterFile {
     pub path: PathBuf,
     /// Random. Data folders and peers carry it, so that clusters cannot be mixed up.
     pub id: String,
-    /// Starts at 0 and rises with each change to the nodes, the pins or the credentials, and with each write-off.
+    /// Starts at 0 and rises with each change to the nodes, the pins, the settings or the credentials, and with each write-off.
     pub epoch: u32,
     pub regions: u32,
     pub shards: u32,
@@ -38,6 +42,11 @@ pub struct ClusterFile {
     pub replicas: u32,
     /// The folder of keys. Without it nothing is encrypted or authenticated.
     pub secrets: Option<PathBuf>,
+    /// If this is the state of a host that has a [`HostFile`](crate::HostFile). The keys are then in that.
+    pub host_file: Option<PathBuf>,
+    /// If it was fetched from a node, and is on no disk. The caller then has only this certificate, and a token.
+    #[serde(skip)]
+    pub authority_file: Option<PathBuf>,
     pub restored: Option<Restored>,
     #[serde(default)]
     pub settings: Settings,
@@ -57,8 +66,13 @@ pub struct ClusterFile {
     /// Indexed by [`NodeId`]: a node is retired, never removed.
     #[serde(default)]
     pub nodes: Vec<Node>,
+    /// Only in the text. Once that is read, they are among the pins and authors.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub folded: Vec<crate::Folded>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pins: Vec<Pin>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub edits: Vec<crate::Edit>,
     /// With none, nodes accept the three tokens in their folder of secrets.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tokens: Vec<crate::Grant>,
@@ -89,7 +103,9 @@ struct Lists {
     references: Vec<Reference>,
     masters: Vec<Master>,
     nodes: Vec<Node>,
+    folded: Vec<crate::Folded>,
     pins: Vec<Pin>,
+    edits: Vec<crate::Edit>,
     tokens: Vec<crate::Grant>,
     revocations: Vec<crate::Revocation>,
     write_offs: Vec<Fence>,
@@ -263,7 +279,8 @@ impl ClusterFile {
     pub fn load(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
         let text = std::fs::read_to_string(path).map_err(Error::io("read", path))?;
-        Self::parse(&text, &std::path::absolute(path).map_err(Error::io("find", path))?)
+        Self::parse(&text, &std::path::absolute(path).map_err(Error::io("find", path))?)?
+            .with_host_file()
     }
 
     pub fn parse(text: &str, path: &Path) -> Result<Self> {
@@ -272,7 +289,9 @@ impl ClusterFile {
             cluster.references.extend(more.references);
             cluster.masters.extend(more.masters);
             cluster.nodes.extend(more.nodes);
+            cluster.folded.extend(more.folded);
             cluster.pins.extend(more.pins);
+            cluster.edits.extend(more.edits);
             cluster.tokens.extend(more.tokens);
             cluster.revocations.extend(more.revocations);
             cluster.write_offs.extend(more.write_offs);
@@ -281,6 +300,7 @@ impl ClusterFile {
         let mut cluster = pieces::parse(text, extend)
             .map_err(|problem| Error::Faulty { path: path.to_owned(), problem })?;
         cluster.path = path.to_owned();
+        cluster.unfold().map_err(|problem| cluster.faulty(problem))?;
         cluster.derive_masters();
         cluster.signatures = text.lines().filter_map(EpochSignature::parse).collect();
         cluster.validate()?;
@@ -318,9 +338,11 @@ impl ClusterFile {
     }
 
     pub fn to_text(&self) -> Result<String> {
-        let body = toml::to_string(self).map_err(|error| self.faulty(error.to_string()))?;
+        let body = toml::to_string(self.fold().as_ref().unwrap_or(self));
+        let body = body.map_err(|error| self.faulty(error.to_string()))?;
         let signatures: String = self.signatures.iter().map(|it| format!("{it}\n")).collect();
-        Ok(format!("{HEADER}{body}{signatures}"))
+        let header = if self.host_file.is_some() { STATE_HEADER } else { HEADER };
+        Ok(format!("{header}{body}{signatures}"))
     }
 
     pub fn folder(&self) -> &Path {
@@ -407,7 +429,11 @@ impl ClusterFile {
 
     /// `None` if the cluster runs without keys.
     pub fn secrets(&self) -> Option<Secrets> {
-        self.secrets.as_ref().map(|folder| Secrets::in_folder(self.locate(folder)))
+        self.secrets.as_ref().map(|folder| match (&self.authority_file, &self.host_file) {
+            (Some(file), _) => Secrets::of_authority(file.clone()),
+            (_, Some(file)) => Secrets::in_host_file(file.clone()),
+            _ => Secrets::in_folder(self.locate(folder)),
+        })
     }
 
     /// The base URL of a node's API in JSON. On loopback no network sees a token, so it needs no TLS.

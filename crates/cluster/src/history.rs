@@ -1,8 +1,8 @@
 //! Passing new epochs from one copy of the file to another.
 //!
-//! The *history* is the nodes, pins, credentials, write-offs, formats and authors, by epoch. A copy takes from
-//! another only what continues its own history. So a host's addresses, paths and settings are never
-//! changed from afar, and of two different epochs with one number a copy holds the first that it got.
+//! The *history* is the nodes, pins, credentials, edits, write-offs, formats and authors, by epoch. A copy takes from
+//! another only what continues its own history. So a host's addresses and settings change from afar only by an edit,
+//! its paths never do, and of two different epochs with one number a copy holds the first that it got.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -44,6 +44,9 @@ impl ClusterFile {
         for Pin { epoch, group, node, extra_load } in &self.pins {
             let _ = writeln!(text, "{epoch} {group} {extra_load} {node}");
         }
+        for edit in &self.edits {
+            let _ = writeln!(text, "edit {} {edit}", edit.epoch);
+        }
         for Fence { epoch, generation, nodes, groups } in &self.write_offs {
             let _ = writeln!(text, "write-off {epoch} {generation} {nodes:?} {groups:?}");
         }
@@ -68,6 +71,7 @@ impl ClusterFile {
         }
         then.derive_masters();
         then.pins.retain(|it| it.epoch <= epoch);
+        then.edits.retain(|it| it.epoch <= epoch);
         then.tokens.retain(|it| it.epoch <= epoch);
         then.revocations.retain(|it| it.epoch <= epoch);
         then.write_offs.retain(|it| it.epoch <= epoch);
@@ -94,6 +98,13 @@ impl ClusterFile {
         }
         next.nodes.extend_from_slice(&other.nodes[self.nodes.len()..]);
         next.derive_masters();
+        next.edits.clone_from(&other.edits);
+        // One may name a separate master that this host does not list.
+        other
+            .edits
+            .iter()
+            .filter(|it| it.epoch > self.epoch)
+            .for_each(|it| _ = next.apply_edit(it));
         next.validate().map(|()| next)
     }
 
@@ -111,11 +122,20 @@ impl ClusterFile {
         })
     }
 
+    pub(crate) fn check_is_on_disk(&self) -> Result<()> {
+        self.authority_file.is_none().then_some(()).ok_or(Error::NoCopy)
+    }
+
+    /// Several nodes may share a file. It is replaced and not written to, so it cannot be the lock.
+    pub(crate) fn lock_file(&self) -> Result<File> {
+        self.check_is_on_disk()?;
+        let path = self.path.with_extension("lock");
+        let lock = File::create(&path).and_then(|it| it.lock().map(|()| it));
+        lock.map_err(Error::io("lock", &path))
+    }
+
     pub(crate) fn rewrite(&self, change: impl FnOnce(&Self) -> Result<Self>) -> Result<Self> {
-        // Several nodes may share a file. It is replaced and not written to, so it cannot be the lock.
-        let lock_path = self.path.with_extension("lock");
-        let lock = File::create(&lock_path).and_then(|it| it.lock().map(|()| it));
-        let _lock = lock.map_err(Error::io("lock", &lock_path))?;
+        let _lock = self.lock_file()?;
         let current = Self::load(&self.path)?;
         let next = change(&current)?;
         if next != current {

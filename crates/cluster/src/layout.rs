@@ -101,13 +101,17 @@ impl ClusterFile {
             groups: groups.unwrap_or(default_groups(shards, nodes.len() as u32, lanes, regions)),
             replicas,
             secrets: secure.then(|| PathBuf::from("secrets")),
+            host_file: None,
+            authority_file: None,
             restored: None,
             settings,
             formats: vec![crate::Upgrade::to_this_release()],
             references,
             masters,
             nodes,
+            folded: Vec::new(),
             pins: Vec::new(),
+            edits: Vec::new(),
             tokens: Vec::new(),
             revocations: Vec::new(),
             write_offs: Vec::new(),
@@ -175,7 +179,7 @@ impl LocalLayout {
 }
 
 /// A real host's name often resolves to loopback on the host itself, or to a NAT's outside.
-fn bind_for(host: &str) -> Option<IpAddr> {
+pub(crate) fn bind_for(host: &str) -> Option<IpAddr> {
     match host.parse::<IpAddr>() {
         Ok(ip) if ip.is_loopback() => None,
         Ok(IpAddr::V6(_)) => Some(Ipv6Addr::UNSPECIFIED.into()),
@@ -225,6 +229,12 @@ impl Master {
 impl Node {
     pub const PORTS: u16 = 4;
 
+    pub fn with_ports_from(mut self, first: u16) -> Self {
+        let addresses = [&mut self.api, &mut self.peer, &mut self.http, &mut self.control];
+        (0..).zip(addresses).for_each(|(offset, it)| it.port = first.saturating_add(offset));
+        self
+    }
+
     /// A founder of one lane and weight 1.
     pub fn on(name: &str, region: u16, host: &str, first_port: u16) -> Self {
         Self {
@@ -260,7 +270,8 @@ impl ClusterFile {
         let name = { name }.find(|name| self.node(name).is_err()).expect("some name is unused");
         let ports = self.nodes.iter().filter(|node| node.api.host == host);
         let ports = ports.flat_map(|it| [&it.api, &it.peer, &it.http, &it.control]);
-        let first_port = ports.map(|it| it.port + 1).max().unwrap_or(last.api.port);
+        let usual = self.nodes.iter().map(|it| it.api.port).min();
+        let first_port = ports.map(|it| it.port + 1).max().or(usual).expect("a cluster has nodes");
         let node = Node::on(&name, region, host, first_port);
         let nodes = self.nodes.iter().rev().map(|it| (&it.api, &it.machine));
         let masters = self.masters.iter().map(|it| (&it.address, &it.machine));

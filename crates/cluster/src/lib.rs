@@ -7,9 +7,12 @@ mod address;
 mod authors;
 mod ballot;
 mod change;
+mod edits;
 mod file;
 mod fixed;
+mod folded;
 mod history;
+mod host_file;
 mod layout;
 mod legacy;
 mod legacy_time;
@@ -30,8 +33,11 @@ pub use address::Address;
 pub use authors::Author;
 pub use ballot::{Electorate, Vote, ballot_above};
 pub use change::{Change, Lead};
+pub use edits::{Edit, SETTINGS};
 pub use file::*;
 pub use fixed::{FileVersion, Roster};
+pub use folded::Folded;
+pub use host_file::{HOST_FILE_NAME, HostFile};
 pub use layout::*;
 pub use lookup::Lookup;
 pub use proof::{EpochSignature, Followers};
@@ -63,6 +69,11 @@ pub enum Error {
         meridian_model::RELEASE
     )]
     OtherRelease { format: meridian_model::Format, advice: String },
+    #[error(
+        "this command keeps a copy of the cluster file, so an address will not do: give --cluster \
+         the operator's file"
+    )]
+    NoCopy,
     #[error("the cluster has no {kind} named `{name}`")]
     NoSuch { kind: &'static str, name: String },
     #[error("cannot resolve {address}: {cause}")]

@@ -27,3 +27,10 @@ pub struct PtpDevice {
     #[serde(default)]
     pub ahead_s: i16,
 }
+
+impl Source {
+    /// From `HOST` or `HOST:PORT`.
+    pub fn ntp_server(server: &str) -> Result<Self, String> {
+        server.parse().or_else(|_| Address::new(server, 123).to_string().parse()).map(Self::Ntp)
+    }
+}

@@ -44,6 +44,7 @@ pub(crate) fn check(cluster: &ClusterFile) -> Verdict {
     cluster.check_credentials()?;
     cluster.check_write_offs()?;
     cluster.check_authors()?;
+    cluster.check_edits()?;
     cluster.check_formats()?;
     check_pins(cluster)
 }
@@ -60,6 +61,7 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
     let records = cluster.tokens.len()
         + cluster.revocations.len()
         + cluster.write_offs.len()
+        + cluster.edits.len()
         + cluster.formats.len();
     let most = EPOCH_MAX + cluster.nodes.len() + ends.count() + cluster.pins.len() + records;
     require!(epoch as usize <= most, "`epoch` is {epoch}, but must be at most {most}");
@@ -301,6 +303,11 @@ pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
     require!(
         old.credentials_until(old.epoch) == new.credentials_until(old.epoch),
         "it rewrites the tokens or revocations of epoch {} or earlier",
+        old.epoch
+    );
+    require!(
+        old.edits_until(old.epoch).eq(new.edits_until(old.epoch)),
+        "it rewrites the edits of epoch {} or earlier",
         old.epoch
     );
     require!(

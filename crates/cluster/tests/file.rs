@@ -248,6 +248,9 @@ fn a_file_a_change_and_a_vote_of_many_pieces_read_back_whole() {
     let next = founding.with(&change).unwrap();
     let text = next.to_text().unwrap();
     assert!(ClusterFile::parse(&text, &next.path).unwrap() == next);
+    // As earlier releases wrote it, with no pin folded.
+    let text = toml::to_string(&next).unwrap();
+    assert!(ClusterFile::parse(&text, &next.path).unwrap() == next);
     let error = ClusterFile::parse(&(text + "nod = 1"), &next.path).unwrap_err().to_string();
     assert!(error.contains("as line 1") && error.contains("unknown field `nod`"), "{error}");
 }
@@ -342,4 +345,62 @@ fn a_change_that_could_not_be_passed_on_is_not_accepted() {
     assert!(cast.unwrap_err().to_string().contains("too long"));
     change.pin.truncate(1);
     assert_eq!(founding.vote(folder.path(), 3, Some(&change)).unwrap().accepted, 3);
+}
+
+#[test]
+fn ten_years_of_pins_are_folded_into_a_file_that_can_still_be_changed() {
+    let (folder, mut file) = created();
+    let founding = file.clone();
+    for epoch in 1..=10 * 365 * 2 {
+        file.epoch = epoch;
+        file.authors.push(meridian_cluster::Author { epoch, token: "rebalancer".into() });
+        file.pins.extend((0..16).map(|group| {
+            let (node, extra_load) = (format!("node{}", (epoch + group) % 3), group as u16 % 3);
+            meridian_cluster::Pin { epoch, group, node, extra_load }
+        }));
+    }
+    let text = file.to_text().unwrap();
+    assert!(text.len() < 1_500_000, "{}", text.len());
+    let read = ClusterFile::parse(&text, &file.path).unwrap();
+    assert!(read == file && founding.extended_by(&read).unwrap() == file);
+    let revoke = vec![meridian_cluster::Revocation::of_token("payer")];
+    let vote = file.vote(folder.path(), 1, Some(&Change { revoke, ..Change::default() }));
+    assert_eq!(vote.unwrap().accepted, 1);
+    let damaged = ClusterFile::parse(&text.replacen("0:node1", "0 node1", 1), &file.path);
+    assert!(damaged.map(drop).unwrap_err().to_string().contains("[[folded]]"));
+}
+
+#[test]
+fn an_edit_reaches_every_copy_once_and_leaves_its_other_settings_alone() {
+    let (_folder, founding) = created();
+    let setting = |text: &str| {
+        let edits = text.split(' ').map(|it| it.parse().unwrap()).collect();
+        founding.with(&Change { edits, ..Change::default() })
+    };
+    let next = setting(
+        "liars=1 trust_disks=true restores=signalled node1.host=db.example node1.port=9000",
+    )
+    .unwrap();
+    let mut copy = founding.clone();
+    copy.settings.heal_after_s = 7;
+    let copy = copy.extended_by(&next).unwrap();
+    assert_eq!(
+        (copy.settings.liars, copy.settings.trust_disks, copy.settings.heal_after_s),
+        (1, true, 7)
+    );
+    assert_eq!(copy.nodes[1].peer.to_string(), "db.example:9001");
+    assert_eq!(copy.history_digest(), next.history_digest());
+    assert!(copy.extended_by(&setting("liars=0").unwrap()).is_err(), "they have parted");
+    for (bad, why) in [
+        ("insecure=true", "the keys are"),
+        ("liars=many", "expected u32"),
+        ("liars=3", "needs 7"),
+        ("node9.host=a", "no node or master"),
+        ("node1.port=65535", "no port"),
+        ("node1.host=a/b", "not an address"),
+        ("node1.data_dir=/", "not one of"),
+    ] {
+        let error = setting(bad).map(drop).unwrap_err().to_string();
+        assert!(error.contains(why), "{bad}: {error}");
+    }
 }

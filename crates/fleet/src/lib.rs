@@ -26,7 +26,7 @@ pub use demo::demo;
 pub use fleet::{Fleet, PATIENCE};
 pub use network::LinkFault;
 pub use ports::Ports;
-pub use process::{Lifetime, Process, running, spawn};
+pub use process::{Lifetime, Process, running, spawn, take_the_programs_name};
 pub use propose::Quorum;
 pub use publish::{Canvass, hand_to_most};
 pub use survey::{Goal, Survey, Surveyor, block_on};

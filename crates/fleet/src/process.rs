@@ -13,8 +13,10 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 
-/// Reading a command line takes a lock that a starved process can hold for minutes. So a process whose program
-/// has another name, and can only be a renamed copy, is waited for no longer than this.
+const PROGRAM: &str = "meridian";
+
+/// Reading a command line takes a lock that a starved process can hold for minutes. So a process that has
+/// another name, and can only be an earlier release's renamed copy, is waited for no longer than this.
 const STRANGERS_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +98,14 @@ impl Process {
     }
 }
 
+/// For a server's main thread, so that [`running`] knows a renamed copy without reading strangers' command lines.
+pub fn take_the_programs_name() {
+    const OWN_NAME: &str = "/proc/self/comm";
+    if std::fs::read_to_string(OWN_NAME).is_ok_and(|it| !it.contains(PROGRAM)) {
+        _ = std::fs::write(OWN_NAME, PROGRAM);
+    }
+}
+
 /// This host's processes of the cluster in `cluster_file`, by name, whoever started them.
 pub fn running(cluster_file: &Path) -> BTreeMap<String, Process> {
     running_in(Path::new("/proc"), cluster_file)
@@ -108,10 +118,11 @@ fn running_in(proc: &Path, cluster_file: &Path) -> BTreeMap<String, Process> {
     };
     let own_program = std::env::current_exe().ok();
     let is_likely = |folder: &PathBuf| {
-        std::fs::read_link(folder.join("exe")).is_ok_and(|program| {
-            program.file_name().is_some_and(|it| it.to_string_lossy().contains("meridian"))
-                || own_program.as_ref() == Some(&program)
-        })
+        std::fs::read_to_string(folder.join("comm")).is_ok_and(|it| it.contains(PROGRAM))
+            || std::fs::read_link(folder.join("exe")).is_ok_and(|program| {
+                program.file_name().is_some_and(|it| it.to_string_lossy().contains(PROGRAM))
+                    || own_program.as_ref() == Some(&program)
+            })
     };
     let (likely, strangers): (Vec<_>, Vec<_>) =
         entries.filter_map(|it| Some(it.ok()?.path())).partition(is_likely);
@@ -194,7 +205,7 @@ mod tests {
     fn a_starved_stranger_does_not_hold_up_the_search_for_processes() {
         use std::os::unix::fs::symlink;
         let proc = std::env::temp_dir().join(format!("meridian-proc-{}", std::process::id()));
-        let (node, pipe) = (proc.join(std::process::id().to_string()), proc.join("0/cmdline"));
+        let node = proc.join(std::process::id().to_string());
         std::fs::create_dir_all(&node).unwrap();
         std::fs::write(node.join("cmdline"), "m\0node\0--cluster\0.\0--name\0n").unwrap();
         symlink(&proc, node.join("cwd")).unwrap();
@@ -205,15 +216,24 @@ mod tests {
             assert!(began.elapsed().as_secs() < 60, "a renamed program is not found");
         }
 
-        std::fs::remove_file(node.join("exe")).unwrap();
-        symlink("/bin/meridian", node.join("exe")).unwrap();
-        std::fs::create_dir(proc.join("0")).unwrap();
-        assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
-        let ((ended, names), folder) = (mpsc::channel(), proc.clone());
-        std::thread::spawn(move || ended.send(running_in(&folder, &folder)));
-        let names = names.recv_timeout(Duration::from_secs(60)).expect("it waits for a stranger");
+        // A folder is listed in any order, so some of these come before the node.
+        for stranger in (0..50).map(|it| proc.join(format!("0{it}"))) {
+            std::fs::create_dir(&stranger).unwrap();
+            assert!(
+                Command::new("mkfifo").arg(stranger.join("cmdline")).status().unwrap().success()
+            );
+        }
+        for (program, name) in [("/bin/meridian", "other\n"), ("/bin/renamed", "meridian\n")] {
+            std::fs::remove_file(node.join("exe")).unwrap();
+            symlink(program, node.join("exe")).unwrap();
+            std::fs::write(node.join("comm"), name).unwrap();
+            let ((ended, names), folder) = (mpsc::channel(), proc.clone());
+            std::thread::spawn(move || ended.send(running_in(&folder, &folder)));
+            let names =
+                names.recv_timeout(Duration::from_secs(60)).expect("it waits for a stranger");
+            assert_eq!(Vec::from_iter(names.into_keys()), ["n"], "{program}");
+        }
         std::fs::remove_dir_all(&proc).unwrap();
-        assert_eq!(Vec::from_iter(names.into_keys()), ["n"]);
     }
 
     #[test]

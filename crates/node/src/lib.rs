@@ -17,6 +17,7 @@ mod crew;
 mod folder;
 mod forked;
 mod host;
+mod invitations;
 mod keys;
 mod lane;
 mod leave;
@@ -97,6 +98,7 @@ struct Node {
     /// Why it does not follow the cluster file that is on its host.
     file_trouble: parking_lot::Mutex<Option<String>>,
     commands: commands::Record,
+    invitations: invitations::Invitations,
     /// Held from reading the file to following it, so that epochs are followed in order.
     following: parking_lot::Mutex<()>,
     followers: parking_lot::Mutex<meridian_cluster::Followers>,

@@ -180,7 +180,9 @@ impl Node {
             if seen.as_ref() != Some(&text) {
                 let followed = match &text {
                     Ok(text) => {
-                        ClusterFile::parse(text, &path).and_then(|it| self.follow_found(it))
+                        let found =
+                            ClusterFile::parse(text, &path).and_then(ClusterFile::with_host_file);
+                        found.and_then(|it| self.follow_found(it))
                     }
                     Err(kind) => {
                         let (path, cause) = (path.clone(), (*kind).into());

@@ -139,6 +139,7 @@ pub fn run(
         newest_file,
         file_trouble: None.into(),
         commands: crate::commands::Record::open(&folder),
+        invitations: crate::invitations::Invitations::open(&folder),
         lanes,
         transport,
         clock,

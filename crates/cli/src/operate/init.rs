@@ -78,11 +78,6 @@ struct Processes {
     nodes: Vec<Node>,
 }
 
-/// From `HOST` or `HOST:PORT`.
-pub fn ntp_server(server: &str) -> Result<Source, String> {
-    server.parse().or_else(|_| Address::new(server, 123).to_string().parse()).map(Source::Ntp)
-}
-
 /// The `KEY=VALUE` words of a line that have not been used yet.
 struct Keys<'a>(BTreeMap<&'a str, &'a str>);
 
@@ -106,7 +101,7 @@ impl Keys<'_> {
                 error_file: self.take_any("error_file")?,
                 ahead_s: self.take("ahead_s", 0)?,
             }),
-            Some(server) => ntp_server(server).map_err(anyhow::Error::msg)?,
+            Some(server) => Source::ntp_server(server).map_err(anyhow::Error::msg)?,
         }))
     }
 
@@ -213,7 +208,11 @@ pub fn run(args: Args) -> Result<()> {
     let mut cluster = ClusterFile::found(&args.dir, shape, references, masters, nodes);
     cluster.restored = args.backup.restored()?;
     cluster.create()?;
-    let format = if cluster.restored.is_some() { "restore --name" } else { "node --create" };
+    let format = if cluster.restored.is_some() {
+        "--no-start`, then `meridian restore --name"
+    } else {
+        "--create"
+    };
     if let Some(first) = cluster.references.first() {
         allow_creation(&cluster, &first.name)?;
     }
@@ -247,8 +246,8 @@ pub fn run(args: Args) -> Result<()> {
         format!(
             "Wrote {}: {} nodes, {} shards in {} groups, safe with {} lying masters a region.\n\
              {tolerance}\n\
-             Copy it and the keys to the hosts, run `meridian {format}` once for each node,\n\
-             then start every process. docs/deploy.md has the steps.",
+             Give each host its file: `meridian invite NAME --to - | ssh HOST meridian join - {format}`.\n\
+             docs/deploy.md has the steps.",
             cluster.path.display(),
             cluster.nodes.len(),
             cluster.shards,

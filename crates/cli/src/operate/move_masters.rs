@@ -39,6 +39,11 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Returns the newest file. It may be interrupted, and run again.
 pub fn move_in_steps(file: &ClusterFile) -> Result<ClusterFile> {
+    start_masters_for(file, 0)
+}
+
+/// The same, but first with enough masters for so many `liars`, if that is more than the file allows yet.
+pub fn start_masters_for(file: &ClusterFile, liars: u32) -> Result<ClusterFile> {
     let (mut file, mut steady_since, mut moved_at) = (file.clone(), Instant::now(), Instant::now());
     if file.masters.iter().all(|it| !it.is_in_node) {
         return Ok(file);
@@ -47,7 +52,9 @@ pub fn move_in_steps(file: &ClusterFile) -> Result<ClusterFile> {
         let canvass = Canvass::of(&file)?.catch_up()?;
         let has_changed =
             std::mem::replace(&mut file, canvass.newest.clone()).masters != file.masters;
-        let step = file.next_move_of_masters(|it| canvass.has_answered(it));
+        let mut aim = file.clone();
+        aim.settings.liars = liars.max(file.settings.liars);
+        let step = aim.next_move_of_masters(|it| canvass.has_answered(it));
         if step == Change::default() {
             return check_none_left(&file).map(|()| file);
         }

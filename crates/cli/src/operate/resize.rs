@@ -11,6 +11,7 @@ use meridian_fleet::{Canvass, Fleet, Goal, Lifetime, Quorum, Survey, Surveyor};
 use serde_json::json;
 
 use super::guards::{check_room, check_successors, wait_for_successors};
+use super::join::Invitation;
 use super::masters;
 use crate::common::{ClusterArg, Output, Usage};
 
@@ -38,6 +39,9 @@ pub struct NewNode {
     /// clocks. [default: as the other processes on that host, or else the host]
     #[arg(long)]
     machine: Option<String>,
+    /// The first of its four ports. [default: as the other nodes, or after those of its host]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=65_531))]
+    port: Option<u16>,
     /// Its event loops. [default: as the node replaced, or the last one]
     #[arg(long)]
     lanes: Option<u16>,
@@ -46,7 +50,7 @@ pub struct NewNode {
     weight: Option<u32>,
     /// The NTP server for the time master that it may run. Masters that share a server go wrong together.
     /// [default: as the node replaced, or the last one of its region]
-    #[arg(long, value_name = "SERVER", value_parser = super::init::ntp_server)]
+    #[arg(long, value_name = "SERVER", value_parser = meridian_cluster::Source::ntp_server)]
     follows: Option<meridian_cluster::Source>,
 }
 
@@ -92,6 +96,7 @@ pub struct ReplaceArgs {
 
 impl NewNode {
     fn applied_to(&self, node: Node, like: &Node) -> Node {
+        let node = self.port.map_or(node.clone(), |first| node.with_ports_from(first));
         let lanes = self.lanes.unwrap_or(like.lanes);
         let machine = self.machine.clone().unwrap_or(node.machine);
         let source = self.follows.clone().or(node.source);
@@ -130,14 +135,16 @@ pub fn drain(args: DrainArgs) -> Result<()> {
 pub fn replace(args: ReplaceArgs) -> Result<()> {
     let canvass = args.follow.canvass()?;
     let cluster = &canvass.newest;
-    let (_, old) = cluster.node(&args.node)?;
+    let (id, old) = cluster.node(&args.node)?;
     ensure!(old.retired.is_none(), "{} is already retired", old.name);
     let host = args.host.map_or_else(|| local_host(cluster), Ok)?;
     let (source, source_key) = (old.source.clone(), old.source_key.clone());
-    let add = vec![
-        args.new
-            .applied_to(Node { source, source_key, ..cluster.next_node(old.region, &host) }, old),
-    ];
+    let mut new = Node { source, source_key, ..cluster.next_node(old.region, &host) };
+    // Firewalls and probes know those ports. Every node of a local cluster may be started again.
+    if host == old.api.host && !canvass.has_answered(id) && !cluster.is_local() {
+        new = new.with_ports_from(old.api.port);
+    }
+    let add = vec![args.new.applied_to(new, old)];
     args.follow.carry_out(&canvass, Change { add, retire: vec![args.node], ..Change::default() })
 }
 
@@ -168,6 +175,7 @@ impl Follow {
         cluster.outgrown().inspect(|warning| eprintln!("{warning}"));
         let mut fleet = Fleet::of(&std::env::current_exe()?, cluster.clone(), Lifetime::Detached);
         let local = cluster.is_local() && fleet.missing() != fleet.names();
+        let mut invitations = Vec::new();
         if local {
             added.iter().try_for_each(|name| fleet.start(name))?;
         } else {
@@ -176,12 +184,14 @@ impl Follow {
             } else if !missed.is_empty() {
                 eprintln!("{} did not take it, and will fetch it from a peer.", missed.join(", "));
             }
-            for node in &change.add {
-                let Node { name, api, .. } = node;
-                eprintln!(
-                    "On {}, with it and {name}'s keys: meridian node --name {name}",
-                    api.host
-                );
+            for name in &added {
+                match Invitation::make(&cluster, name, canvass) {
+                    Ok(invitation) => {
+                        eprintln!("{}", invitation.advice());
+                        invitations.push(invitation);
+                    }
+                    Err(error) => eprintln!("{error:#}"),
+                }
             }
         }
         if !self.no_wait {
@@ -203,6 +213,7 @@ impl Follow {
         let left = masters::left_behind(&cluster, &change.retire);
         let result = json!({
             "epoch": cluster.epoch, "added": added, "retired": change.retire, "settled": !self.no_wait,
+            "invitations": invitations,
             "masters_left_behind": Vec::from_iter(left.iter().map(|it| &it.name)),
         });
         self.output.print(&result, |_| match (self.no_wait, change.retire.join(", ")) {

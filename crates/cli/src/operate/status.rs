@@ -79,6 +79,8 @@ struct Report {
     waits: Option<String>,
     /// Two leaders that cannot talk because their cluster files have parted, and what ends that.
     parted_leaders: Option<String>,
+    /// If the nodes' files differ in a setting, and what ends that.
+    settings_differ: Option<String>,
     /// If some nodes have no group to lead.
     outgrown: Option<String>,
     /// What keeps the cluster from being settled.
@@ -324,6 +326,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         waits: survey.waits().filter(|_| shut_out.is_none()),
         shut_out,
         parted_leaders: survey.parted_leaders()?,
+        settings_differ: super::set::differences(survey),
         outgrown: cluster.outgrown(),
         trouble: survey.shortfall(Goal::Settled),
         groups: (0..cluster.groups).filter(|_| groups).map(|it| survey.describe(it)).collect(),
@@ -418,6 +421,7 @@ fn render(report: &Report) -> String {
         &report.healing,
         &report.waits,
         &report.parted_leaders,
+        &report.settings_differ,
         &report.outgrown,
     ];
     text.extend(notes.into_iter().flatten().map(|it| format!("{it}\n")));

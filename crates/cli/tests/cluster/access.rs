@@ -77,7 +77,7 @@ fn role_needed(path: &str) -> Role {
         "Transfer" => Role::Payer,
         "OpenWallets" => Role::Registrar,
         "Release" | "WriteOff" | "Resume" | "CutLinks" | "OfferClusterFile" => Role::Operator,
-        "SickenDisk" | "VoteOnChange" => Role::Operator,
+        "SickenDisk" | "VoteOnChange" | "Invite" => Role::Operator,
         method => panic!("say which role may call {method}"),
     }
 }
@@ -98,6 +98,11 @@ fn every_call_and_port_wants_the_right_token() {
         let tokens = Role::NAMED.map(|role| (role, token(&cluster, role)));
         for (role, token) in &tokens {
             let code = code(Some(token));
+            // It takes an invitation, which `joining.rs` tries.
+            if path.ends_with("/Join") {
+                assert_eq!(code, Code::Unauthenticated, "{role} on {path}");
+                continue;
+            }
             assert_ne!(code, Code::Unauthenticated, "{role} on {path}");
             assert_ne!(code, Code::Unimplemented, "{role} on {path}");
             let denied = code == Code::PermissionDenied;

@@ -33,6 +33,7 @@ mod healing;
 mod hosts;
 mod http;
 mod import;
+mod joining;
 mod late_legs;
 mod ledger;
 mod limits;

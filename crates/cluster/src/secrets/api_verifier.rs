@@ -14,7 +14,8 @@ use super::tls::provider;
 
 #[derive(Debug)]
 pub struct ApiVerifier {
-    authorities: Arc<WebPkiServerVerifier>,
+    /// `None` takes any certificate.
+    authorities: Option<Arc<WebPkiServerVerifier>>,
     refused: Vec<NodeId>,
 }
 
@@ -25,7 +26,12 @@ impl ApiVerifier {
         let certificates = CertificateDer::pem_slice_iter(ca_pem.as_bytes());
         roots.add_parsable_certificates(certificates.map_while(Result::ok));
         let authorities = WebPkiServerVerifier::builder_with_provider(roots.into(), provider());
-        Some(Arc::new(Self { authorities: authorities.build().ok()?, refused }))
+        Some(Arc::new(Self { authorities: Some(authorities.build().ok()?), refused }))
+    }
+
+    /// Only for a host that has no authority yet, and fetches what a [`JoinToken`](super::JoinToken) has sealed.
+    pub fn of_no_authority() -> Arc<Self> {
+        Arc::new(Self { authorities: None, refused: Vec::new() })
     }
 }
 
@@ -38,7 +44,10 @@ impl ServerCertVerifier for ApiVerifier {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let verified = self.authorities.verify_server_cert(own, rest, name, ocsp, now)?;
+        let Some(authorities) = &self.authorities else {
+            return Ok(ServerCertVerified::assertion());
+        };
+        let verified = authorities.verify_server_cert(own, rest, name, ocsp, now)?;
         match PeerTls::identify(std::slice::from_ref(own)) {
             Some(node) if self.refused.contains(&node) => Err(CertificateError::Revoked.into()),
             _ => Ok(verified),
@@ -51,7 +60,8 @@ impl ServerCertVerifier for ApiVerifier {
         certificate: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.authorities.verify_tls12_signature(message, certificate, signature)
+        let algorithms = provider().signature_verification_algorithms;
+        rustls::crypto::verify_tls12_signature(message, certificate, signature, &algorithms)
     }
 
     fn verify_tls13_signature(
@@ -60,10 +70,11 @@ impl ServerCertVerifier for ApiVerifier {
         certificate: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.authorities.verify_tls13_signature(message, certificate, signature)
+        let algorithms = provider().signature_verification_algorithms;
+        rustls::crypto::verify_tls13_signature(message, certificate, signature, &algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.authorities.supported_verify_schemes()
+        provider().signature_verification_algorithms.supported_schemes()
     }
 }

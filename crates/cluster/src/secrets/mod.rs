@@ -9,15 +9,19 @@
 //! | `ntp.key` | whoever adds nodes or masters |
 //! | `<name>.ntp` | that node, master or reference |
 //!
+//! A [host file](crate::HostFile) has the same for one process, and can stand in for the folder.
+//!
 //! No type here prints a secret: their `Debug` is redacted and errors name only the file.
 
 mod api_verifier;
 mod authority;
+mod join_token;
 mod signing;
 mod time_keys;
 mod tls;
 mod tokens;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
@@ -26,9 +30,10 @@ use std::path::{Path, PathBuf};
 use ring::rand::SecureRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, Error, Result};
+use crate::{ClusterFile, Error, HostFile, Result};
 pub use api_verifier::ApiVerifier;
 pub use authority::Trust;
+pub use join_token::JoinToken;
 pub use signing::{Signatory, Signature, Signer, Verifier};
 pub use time_keys::{NtpKey, TimeKeys, key_id};
 pub use tls::{API_SERVER_NAME, NodeKeys, PeerTls};
@@ -129,7 +134,17 @@ impl Token {
 
 #[derive(Clone, Debug)]
 pub struct Secrets {
+    /// Or the one file that stands in for it.
     folder: PathBuf,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Folder,
+    HostFile,
+    /// Only `ca.pem`, under any name.
+    Authority,
 }
 
 pub(crate) fn random_hex<const BYTES: usize>() -> String {
@@ -140,7 +155,37 @@ pub(crate) fn random_hex<const BYTES: usize>() -> String {
 
 impl Secrets {
     pub fn in_folder(folder: PathBuf) -> Self {
-        Self { folder }
+        Self { folder, kind: Kind::Folder }
+    }
+
+    pub(crate) fn in_host_file(file: PathBuf) -> Self {
+        Self { folder: file, kind: Kind::HostFile }
+    }
+
+    pub(crate) fn of_authority(file: PathBuf) -> Self {
+        Self { folder: file, kind: Kind::Authority }
+    }
+
+    /// All that the host of this node or master needs, by file name.
+    pub(crate) fn keys_of(
+        &self,
+        cluster: &ClusterFile,
+        name: &str,
+    ) -> Result<BTreeMap<String, String>> {
+        let (mut public, mut private) = (vec![], vec![]);
+        if let Ok((_, node)) = cluster.node(name) {
+            self.check_tag(node)?;
+            public.extend(["ca.pem".to_owned(), format!("{name}.crt")]);
+            private.push(format!("{name}.key"));
+            private.extend(
+                Role::MAIN.map(Role::file).into_iter().filter(|_| cluster.tokens.is_empty()),
+            );
+        }
+        private.extend(cluster.settings.allow_faults.then(|| Role::Operator.file()));
+        let public = public.into_iter().map(|file| self.read(&file).map(|text| (file, text)));
+        let private =
+            private.into_iter().map(|file| self.read_private(&file).map(|text| (file, text)));
+        public.chain(private).chain([self.time_key_file(cluster, name)]).collect()
     }
 
     pub(crate) fn generate(&self, cluster: &ClusterFile) -> Result<()> {
@@ -185,9 +230,12 @@ impl Secrets {
         if let Ok(token) = std::env::var(TOKEN_VARIABLE) {
             return Ok(Secret(token.trim().to_owned()));
         }
-        let held = |held: &Role| held.includes(role) && self.folder.join(held.file()).exists();
+        let held = |held: &Role| held.includes(role) && self.has(&held.file());
         match Role::NAMED.into_iter().find(held) {
             Some(held) => self.token(held),
+            None if self.kind != Kind::Folder => {
+                Err(self.unusable("", format_args!("it has no token; set {TOKEN_VARIABLE}")))
+            }
             None => Err(self.unusable(
                 &role.file(),
                 format_args!("it is missing; put it there, or set {TOKEN_VARIABLE}"),
@@ -195,26 +243,50 @@ impl Secrets {
         }
     }
 
+    /// The file on disk that has it.
+    fn path_of(&self, file: &str) -> PathBuf {
+        if self.kind == Kind::Folder { self.folder.join(file) } else { self.folder.clone() }
+    }
+
+    fn has(&self, file: &str) -> bool {
+        match self.kind {
+            Kind::Folder => self.path_of(file).exists(),
+            Kind::HostFile | Kind::Authority => self.read(file).is_ok(),
+        }
+    }
+
     fn write(&self, file: &str, text: &str) -> Result<()> {
-        crate::file::write_atomically(&self.folder.join(file), text, 0o600)
+        if self.kind != Kind::Folder {
+            return Err(
+                self.unusable(file, "keys are made only in the operator's folder of secrets")
+            );
+        }
+        crate::file::write_atomically(&self.path_of(file), text, 0o600)
     }
 
     fn read(&self, file: &str) -> Result<String> {
-        let path = self.folder.join(file);
-        let text = std::fs::read_to_string(&path).map_err(Error::io("read", &path))?;
+        let (path, lacks) =
+            (self.path_of(file), || self.unusable(file, format_args!("it has no {file}")));
+        let text = match self.kind {
+            Kind::HostFile => HostFile::load(&path)?.keys.remove(file).ok_or_else(lacks)?,
+            Kind::Authority if file != "ca.pem" => return Err(lacks()),
+            Kind::Folder | Kind::Authority => {
+                std::fs::read_to_string(&path).map_err(Error::io("read", &path))?
+            }
+        };
         Ok(text.replace('\u{feff}', ""))
     }
 
     fn read_private(&self, file: &str) -> Result<String> {
-        let path = self.folder.join(file);
+        let (text, path) = (self.read(file)?, self.path_of(file));
         let mode = path.metadata().map_err(Error::io("read", &path))?.permissions().mode();
         if mode & 0o007 != 0 {
             return Err(self.unusable(file, "every user can reach it; run `chmod 600` on it"));
         }
-        self.read(file)
+        Ok(text)
     }
 
     fn unusable(&self, file: &str, problem: impl fmt::Display) -> Error {
-        Error::Secret { path: self.folder.join(file), problem: problem.to_string() }
+        Error::Secret { path: self.path_of(file), problem: problem.to_string() }
     }
 }

@@ -14,8 +14,8 @@ use std::path::Path;
 use ring::digest::{SHA256, digest};
 use ring::hmac;
 
-use super::{Secret, Secrets, random_hex};
-use crate::{ClusterFile, Result};
+use super::{Kind, Secret, Secrets, random_hex};
+use crate::{ClusterFile, HostFile, Result};
 
 const ROOT: &str = "ntp.key";
 const EXTENSION: &str = "ntp";
@@ -152,22 +152,41 @@ impl Secrets {
         if !crate::validate::is_plain_name(name) {
             return Err(self.unusable(&file_of(name), "a name is letters, digits, `-`, `_` or `.`"));
         }
+        self.write(&file_of(name), &self.derive_file(cluster, name)?)
+    }
+
+    /// The name and text of `<name>.ntp`, made afresh if `ntp.key` is at hand.
+    pub(super) fn time_key_file(
+        &self,
+        cluster: &ClusterFile,
+        name: &str,
+    ) -> Result<(String, String)> {
+        let file = file_of(name);
+        let text =
+            if self.has(ROOT) { self.derive_file(cluster, name) } else { self.read_private(&file) };
+        Ok((file, text?))
+    }
+
+    fn derive_file(&self, cluster: &ClusterFile, name: &str) -> Result<String> {
         let mut text = String::new();
         for (remark, keys) in derive_all(&self.time_roots()?, cluster, name) {
             text += &format!("# {remark}\n");
             text.extend(keys.iter().map(NtpKey::line));
         }
-        self.write(&file_of(name), &text)
+        Ok(text)
     }
 
     /// Those of the process called `name`. With no name, they are the operator's, or else any that this host has.
     pub fn time_keys(&self, cluster: &ClusterFile, name: Option<&str>) -> Result<TimeKeys> {
         let any = || {
+            if self.kind == Kind::HostFile {
+                return HostFile::load(&self.folder).ok().map(|it| it.name);
+            }
             let files = self.folder.read_dir().ok()?.flatten().map(|it| it.path());
             let file = files.filter(|it| it.extension() == Some(EXTENSION.as_ref())).min()?;
             Some(file.file_stem()?.to_str()?.to_owned())
         };
-        let has_root = self.folder.join(ROOT).exists();
+        let has_root = self.has(ROOT);
         let name = name.map(str::to_owned).or_else(|| any().filter(|_| !has_root));
         let name = name.unwrap_or_else(|| OPERATOR.into());
         let keys = match has_root {

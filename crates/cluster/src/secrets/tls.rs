@@ -168,7 +168,7 @@ impl Secrets {
     /// It differs from an earlier answer if the files of [`Secrets::node_keys`] have changed.
     pub fn key_stamps(&self, node: &str) -> [Option<(u64, u64, i64, i64)>; 3] {
         ["ca.pem".to_owned(), format!("{node}.crt"), format!("{node}.key")].map(|file| {
-            let it = self.folder.join(file).metadata().ok()?;
+            let it = self.path_of(&file).metadata().ok()?;
             Some((it.ino(), it.len(), it.ctime(), it.ctime_nsec()))
         })
     }

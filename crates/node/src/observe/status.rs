@@ -271,6 +271,7 @@ impl Node {
             certificates_refused: self.transport.credentials.refused().into_iter().collect(),
             shards_led: led().map(|group| cluster.sharding().shards_in(group.group)).sum(),
             groups_led: led().count() as u32,
+            settings: self.cluster.load().settings.shared(),
             cluster_file_trouble: self.file_trouble.lock().clone().unwrap_or_default(),
             commands: if with_groups { self.commands.last() } else { Vec::new() },
             disk_trouble: disk.trouble().unwrap_or_default(),

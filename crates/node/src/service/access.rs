@@ -35,6 +35,10 @@ pub enum Denial {
     Expired,
     #[error("the token is newer than this node's cluster file")]
     TooNew,
+    #[error(
+        "this node has no such invitation: it was used, has expired, or was left with another node"
+    )]
+    Uninvited,
 }
 
 impl From<Denial> for Status {
@@ -319,6 +323,17 @@ impl Access {
 
     pub fn refused(&self) -> u64 {
         self.refused.load(Relaxed)
+    }
+}
+
+impl crate::Node {
+    /// It is good for that one call.
+    pub(super) fn permit_to_join(&self, token: Option<&[u8]>) -> Result<Arc<Permit>, Denial> {
+        if self.access.keyless.is_none() && !token.is_some_and(|it| self.invitations.has(it)) {
+            self.access.refused.fetch_add(1, Relaxed);
+            return Err(Denial::Uninvited);
+        }
+        Ok(Permit::unlimited("an invitation".into(), Role::Auditor))
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 use tracing::Instrument;
 
-use super::access::{caller, require};
+use super::access::{Denial, caller, require};
 use super::answering::Answering;
 use crate::{Node, spread};
 
@@ -332,6 +332,36 @@ impl pb::admin_server::Admin for Admin {
             Err(error) => return Err(Status::failed_precondition(error.to_string())),
         }
         Ok(Response::new(reply))
+    }
+
+    async fn invite(
+        &self,
+        call: Request<pb::InviteRequest>,
+    ) -> Result<Response<pb::InviteReply>, Status> {
+        require(&call, Role::Operator)?;
+        let (pb::InviteRequest { bearer_hash, sealed }, node) = (call.into_inner(), self.0.clone());
+        let hash =
+            bearer_hash.try_into().or(Err(Status::invalid_argument("a hash has 32 bytes")))?;
+        let add = async move { spawn_blocking(move || node.invitations.add(&hash, &sealed)).await };
+        let added = self.1.saving.in_turn(add).await.expect("a panic ends the process");
+        added.map_err(|it| {
+            Status::failed_precondition(format!("cannot keep the invitation: {it}"))
+        })?;
+        Ok(Response::new(pb::InviteReply {}))
+    }
+
+    async fn join(
+        &self,
+        call: Request<pb::JoinRequest>,
+    ) -> Result<Response<pb::JoinReply>, Status> {
+        let (bearer, node) = (call.into_inner().bearer, self.0.clone());
+        let take =
+            async move { spawn_blocking(move || node.invitations.take(bearer.as_bytes())).await };
+        let taken = self.1.saving.in_turn(take).await.expect("a panic ends the process");
+        let failed = |it| Status::failed_precondition(format!("cannot read the invitation: {it}"));
+        let sealed = taken.map_err(failed)?.ok_or(Denial::Uninvited)?;
+        tracing::info!("a new host has used its invitation");
+        Ok(Response::new(pb::JoinReply { sealed }))
     }
 
     async fn sicken_disk(

@@ -100,7 +100,10 @@ impl Gate {
         let (api, place) = (&self.api, &self.place);
         let peer = self.peer.as_ref().filter(|_| rules.is_for_nodes);
         let permit = peer.map_or(Ok(None), |peer| self.permit_for_node(peer))?;
-        let permit = permit.map_or_else(|| api.node.access.permit_for(head.token()), Ok);
+        let permit = match permit {
+            None if rules.is_for_joiners => api.node.permit_to_join(head.token()),
+            permit => permit.map_or_else(|| api.node.access.permit_for(head.token()), Ok),
+        };
         let permit = permit.inspect_err(|_| place.deny())?;
         let role = permit.role.budget();
         place.identify(role, permit.id);

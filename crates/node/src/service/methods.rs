@@ -7,6 +7,8 @@ pub struct Rules {
     pub role: Role,
     /// Another node may make it, with its certificate in place of a token.
     pub is_for_nodes: bool,
+    /// Only a new host makes it, with an invitation in place of a token.
+    pub is_for_joiners: bool,
     /// Its answer is cut off when its token ends. A call that can have an effect is left to tell of that.
     pub ends_with_token: bool,
     /// The caller sends any number of messages.
@@ -21,6 +23,7 @@ pub struct Rules {
 const PLAIN: Rules = Rules {
     role: Role::Auditor,
     is_for_nodes: false,
+    is_for_joiners: false,
     ends_with_token: true,
     is_stream: false,
     growth: 2,
@@ -52,6 +55,8 @@ impl Rules {
             "Release" | "WriteOff" | "Resume" | "VoteOnChange" | "CutLinks" | "SickenDisk" => {
                 COMMAND
             }
+            "Invite" => Self { role: Role::Operator, ..WRITES },
+            "Join" => Self { is_for_joiners: true, ..WRITES },
             "OfferClusterFile" => Self { is_for_nodes: true, ..COMMAND },
             "GetClusterFile" | "Status" | "Routes" => Self { is_for_nodes: true, ..PLAIN },
             _ => PLAIN,
