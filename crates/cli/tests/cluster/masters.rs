@@ -123,6 +123,16 @@ fn a_master_that_reboots_beside_a_dead_one_serves_again_by_itself() {
     tells_a_time_above(&cluster, 1, said);
 }
 
+#[test]
+fn only_a_master_that_runs_is_settled() {
+    let mut cluster = Cluster::start();
+    cluster.run("master --name master0 --settle").succeeds();
+    eventually("it says so", || log(&cluster, "master0").contains("settled"));
+    cluster.run("master --name master0 --settle --release").fails(2, "cannot be used with");
+    cluster.fleet.kill("master0").unwrap();
+    cluster.run("master --name master0 --settle").fails(1, "was not settled");
+}
+
 /// One of the three that answer may have an old disk.
 #[test]
 fn too_few_masters_wait_after_a_power_cut_and_say_so_until_they_are_released() {
