@@ -44,6 +44,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [hang-during-an-install](hang-during-an-install.md): a disk that hung during an install paused its node.
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
 - [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
+- [probes-pass-over-a-leader](probes-pass-over-a-leader.md): after a cut, probes passed over the one replica that led.
 - [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md) †: a copy of a wrong follower outvoted a right leader.
 - [copies-are-no-votes](copies-are-no-votes.md): a copy and its source count as one vote, and the loser's book is kept.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.

@@ -368,6 +368,14 @@ impl<D: Disk> Engine<D> {
                 }
             }
             Message::Leading { group, term } => lane.peers.hear_announcement(group, from, term),
+            Message::IsLedBy { group, node, term } => {
+                let newer =
+                    self.groups.get(group).map(|it| &it.replica).filter(|it| it.term() > term);
+                if newer.and_then(|it| it.leader()).is_some_and(|it| it.node() == node) {
+                    lane.peers.send(from, Message::LedBy { group, node });
+                }
+            }
+            Message::LedBy { group, node } => lane.peers.probe_named(&lane.turn, group, node),
             Message::NotLeading { group, handover_target } => {
                 lane.peers.redirect(&mut lane.turn, group, from, handover_target)
             }

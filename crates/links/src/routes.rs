@@ -19,7 +19,10 @@ const DELAYS: i64 = 4;
 /// News of a handover can reach us this much sooner than the handover reaches its target.
 const OVERTAKING: Span = Span::from_millis(1);
 /// So many probes pass over a late replica. Those of all lanes would bury it, and it announces itself if it leads.
+/// If frames from it have lately been lost, the other replicas are asked whether they follow it.
 const SPARING_PROBES: u32 = 6;
+/// A round trip that was measured across a cut has faded by then.
+const LOSS_MEMORY: Span = Span::from_secs(8);
 
 #[derive(Clone, Copy)]
 struct Route {
@@ -320,13 +323,32 @@ impl Peers {
             route.probes = route.probes.saturating_add(1);
             // A stand-in seldom leads, and it announces itself if it does.
             let (with_spares, is_early) = (route.probes > 1, route.probes <= SPARING_PROBES);
-            for to in turn.possible_replicas(group, with_spares) {
-                let is_spared = gap < timing::PROBE_MAX && self.is_backed_up(turn, to)
-                    || is_early && self.links.lag(to, turn.now) > timing::YOUNG;
-                if !is_spared {
-                    self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
+            let silent = route.silent;
+            let is_spared = |&to: &Endpoint| {
+                gap < timing::PROBE_MAX && self.is_backed_up(turn, to)
+                    || is_early && self.links.lag(to, turn.now) > timing::YOUNG
+            };
+            let (spared, asked): (Vec<_>, Vec<_>) =
+                turn.possible_replicas(group, with_spares).into_iter().partition(is_spared);
+            let since = turn.now - LOSS_MEMORY;
+            let may_be_missed = |&it: &Endpoint| {
+                Some(it) != silent && self.links.has_lost_since(it, since.max(Monotonic::ZERO))
+            };
+            let unannounced = Vec::from_iter(spared.into_iter().filter(may_be_missed));
+            let term = self.routes.announced[group as usize].map_or(0, |it| it.1);
+            for to in asked {
+                self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
+                for &Endpoint { node, .. } in &unannounced {
+                    self.send(to, Message::IsLedBy { group, node, term });
                 }
             }
+        }
+    }
+
+    /// A replica follows `node`, whose announcement we have missed. So it is asked, however late it seems.
+    pub fn probe_named(&mut self, turn: &Turn, group: GroupId, node: NodeId) {
+        if let (None, Some(to)) = (self.routes.leader(group), turn.endpoint(node, group)) {
+            self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
         }
     }
 

@@ -246,6 +246,17 @@ pub enum Message {
     MastersHeard {
         epoch: Option<u32>,
     },
+    /// To a replica, from a lane whose probes pass over `node`, and whose newest announcement was of `term`.
+    IsLedBy {
+        group: GroupId,
+        node: NodeId,
+        term: u64,
+    },
+    /// The answer, if the replica follows that node in a later term. Otherwise there is none.
+    LedBy {
+        group: GroupId,
+        node: NodeId,
+    },
 }
 
 /// For a group's leader, though any replica may answer a read at or below its safe time.
@@ -535,6 +546,8 @@ impl Message {
                 | Self::Hello { is_urgent: false, .. }
                 | Self::Welcome { is_urgent: false, .. }
                 | Self::NotLeading { .. }
+                | Self::IsLedBy { .. }
+                | Self::LedBy { .. }
                 | Self::Answer { .. }
                 | Self::Ledger { .. }
                 | Self::Replica {

@@ -24,6 +24,8 @@ impl Message {
             Self::Answer { group, after, .. } => group < sharding.groups && after <= TIMESTAMP_MAX,
             Self::Leading { group, .. }
             | Self::NotLeading { group, .. }
+            | Self::IsLedBy { group, .. }
+            | Self::LedBy { group, .. }
             | Self::Digests { group, .. }
             | Self::Replica { group, .. } => group < sharding.groups,
             Self::Counted { ref groups, .. } => groups.iter().all(|&it| it < sharding.groups),

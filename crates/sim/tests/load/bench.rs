@@ -33,11 +33,8 @@ fn a_load_replays_exactly_and_queues_where_work_is_dear() {
 /// A cut sends a client to three times as many nodes. One that wrote to them all while it read only
 /// so many answers missed every request from then on. Its host is slow and the network uneven, so that
 /// 48 nodes show what took 600. At 30 it did not collapse.
-///
-/// It recovers, but a few of its requests wait for up to 2.1 s as the leaders return, and one misses its deadline.
 #[test]
-#[should_panic(expected = "left: 1\n")]
-fn known_bug_a_starved_client_recovers_from_the_loss_of_its_region() {
+fn a_starved_client_recovers_from_the_loss_of_its_region() {
     let costs = Costs {
         packet: Span::from_micros(15),
         batch: Span::from_micros(4),
