@@ -10,6 +10,7 @@ use meridian_history::Answer;
 use meridian_time::{Monotonic, Span};
 use meridian_timekeeper::Alarm;
 use tokio::runtime::{Builder, Runtime};
+use tokio::task::coop::unconstrained;
 
 use super::recorder::{Recorder, Sent};
 use super::sender::{TICK, make_call};
@@ -19,8 +20,8 @@ use crate::now;
 
 /// A node serves all handshakes on one thread, and gives each only a few seconds.
 const CONNECTING_AT_ONCE: usize = 16;
-/// In an open loop, on one thread. More are shed.
-const CALLS_AT_ONCE: usize = 1 << 15;
+/// In an open loop, on one thread, counting those that wait to try again. More are shed.
+const CALLS_AT_ONCE: usize = 1 << 18;
 /// A thread that has fallen behind takes in answers after it has made this many calls.
 const CALLS_PER_TICK: usize = 256;
 
@@ -105,7 +106,9 @@ impl<'a> Crowd<'a> {
         let start = now();
         let mut sent = Sent(request, start);
         let answer = match recorder.origin.item(&sent.0, recorder.present(start)) {
-            Some(item) => caller.ask(self.dialer, item, &mut sent).await,
+            // All calls share one task. Under tokio's budget for a task, each of its turns would poll all
+            // the calls that are ready and let only 128 go on, which takes quadratic time after a stall.
+            Some(item) => unconstrained(caller.ask(self.dialer, item, &mut sent)).await,
             None if sent.0.op.identity().is_some() => Answer::Refused,
             None => Box::pin(make_call(self.client, &sent.0.op)).await,
         };
