@@ -1116,7 +1116,7 @@ type Refused struct {
 	// With REASON_CLOCK_UNSYNCHRONISED, if the clock is this far below a time that was already used.
 	// With REASON_BEHIND_CALLER, how far it is below `seen`.
 	BehindNanos int64 `protobuf:"varint,5,opt,name=behind_nanos,json=behindNanos,proto3" json:"behind_nanos,omitempty"`
-	// With REASON_OVERLOADED and no `limit`: "lasting", "waited", "slow_leader" or "full".
+	// With REASON_OVERLOADED and no `limit`: "lasting", "waited", "slow_leader", "full" or "busy".
 	Cause         string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -16,6 +16,8 @@ use crate::pb::invalid::Kind;
 use crate::pb::refused::Reason;
 
 const TRAILER: &str = "meridian-failure-bin";
+/// The hint again, where gRPC's own retry policy looks for it.
+const PUSHBACK: &str = "grpc-retry-pushback-ms";
 
 /// A message that breaks the protocol's own rules, as opposed to the ledger's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -82,6 +84,9 @@ pub fn status_of(failure: impl Into<Failure>) -> Status {
     status
         .metadata_mut()
         .insert_bin(TRAILER, BinaryMetadataValue::from_bytes(&wire.encode_to_vec()));
+    if let Some(Class::Refused(pb::Refused { retry_after_nanos: nanos @ 1.., .. })) = wire.class {
+        status.metadata_mut().insert(PUSHBACK, (nanos / 1_000_000).into());
+    }
     status
 }
 

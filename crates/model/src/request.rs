@@ -368,10 +368,13 @@ pub enum Overload {
     SlowLeader,
     /// A bound on memory was reached.
     Full,
+    /// The node has no CPU for more calls. It might have for the same requests in fewer batches.
+    Busy,
 }
 
 impl Overload {
-    pub const ALL: [Self; 4] = [Self::Lasting, Self::Waited, Self::SlowLeader, Self::Full];
+    pub const ALL: [Self; 5] =
+        [Self::Lasting, Self::Waited, Self::SlowLeader, Self::Full, Self::Busy];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -379,12 +382,15 @@ impl Overload {
             Self::Waited => "waited",
             Self::SlowLeader => "slow_leader",
             Self::Full => "full",
+            Self::Busy => "busy",
         }
     }
 
-    /// The hint is about how long the work that is under way takes.
+    /// The least hint, which is about how long the work that is under way takes.
+    pub const RETRY_AFTER: Span = Span::from_millis(50);
+
     pub const fn refusal(self) -> Refusal {
-        Refusal::Overloaded { cause: self, retry_after: Span::from_millis(50) }
+        Refusal::Overloaded { cause: self, retry_after: Self::RETRY_AFTER }
     }
 }
 

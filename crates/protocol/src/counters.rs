@@ -358,7 +358,9 @@ impl Counters {
             Refusal::Overloaded { cause: Overload::Lasting, .. } => &mut self.refused_lasting,
             Refusal::Overloaded { cause: Overload::Waited, .. } => &mut self.refused_waited,
             Refusal::Overloaded { cause: Overload::SlowLeader, .. } => &mut self.shed_for_delay,
-            Refusal::Overloaded { cause: Overload::Full, .. } => &mut self.refused_full,
+            Refusal::Overloaded { cause: Overload::Full | Overload::Busy, .. } => {
+                &mut self.refused_full
+            }
             Refusal::Expired => &mut self.refused_expired,
             Refusal::Clock(_) => &mut self.refused_clock,
             Refusal::NoWitness => &mut self.refused_no_witness,

@@ -5,6 +5,7 @@ pub mod batching;
 mod counters;
 mod fair_queue;
 pub mod ports;
+mod retry_hint;
 pub mod sizes;
 pub mod terms;
 pub mod timing;
@@ -14,4 +15,5 @@ pub mod wire;
 
 pub use counters::Counters;
 pub use fair_queue::FairQueue;
+pub use retry_hint::RetryHint;
 pub use turn::{Caller, Turn};

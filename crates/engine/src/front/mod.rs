@@ -585,7 +585,7 @@ impl Front {
         let new_leaders = std::mem::take(&mut lane.peers.routes.new_leaders);
         self.admission.count_new_leaders(lane.turn.now, new_leaders);
         self.admission
-            .sweep(lane.turn.now, |arrival, cause| refuse(lane, arrival.ticket, cause.refusal()));
+            .sweep(lane.turn.now, |arrival, refusal| refuse(lane, arrival.ticket, refusal));
         let (mut failed, mut moved, mut resent) = (vec![], vec![], 0);
         let concerns_all = is_rerouted || self.has_more_to_resend || lane.order.clock.is_err();
         let time = if concerns_all { Monotonic::MAX } else { lane.turn.now };

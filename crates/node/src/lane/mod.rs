@@ -75,6 +75,7 @@ pub struct Lanes {
     relieved_batches: AtomicUsize,
     /// Requests refused before they reached an engine.
     pub shed: AtomicU64,
+    pub refused_busy: AtomicU64,
     pub period: SharedPeriod,
     pub payments: Payments,
 }
@@ -90,6 +91,7 @@ impl Lanes {
             crew,
             relieved_batches: AtomicUsize::new(0),
             shed: AtomicU64::new(0),
+            refused_busy: AtomicU64::new(0),
             period,
             payments: Payments::new(Instant::now()),
         }
@@ -130,6 +132,12 @@ impl Lanes {
         let all =
             self.lanes.iter().filter_map(|it| Some(it.report.borrow().as_ref()?.farthest_region));
         all.max().unwrap_or_default()
+    }
+
+    /// The share of a core that the busiest of them has lately used or waited for.
+    pub fn cpu_wanted(&self) -> f64 {
+        let wanted = (0..self.count()).map(|lane| self.crew.gauge.load(lane).wanted);
+        f64::from(wanted.max().unwrap_or(0)) / 100.0
     }
 
     pub fn have_started(&self) -> bool {

@@ -37,6 +37,11 @@ impl Node {
                 self.lanes.shed.load(Relaxed),
             ),
             (
+                "refused_busy",
+                "Calls refused before a lane saw them, because the node had no CPU for more.",
+                self.lanes.refused_busy.load(Relaxed),
+            ),
+            (
                 "log_lines_lost",
                 "Lines of the diagnostic log dropped because stderr did not keep up.",
                 LogOutput::lines_lost(),

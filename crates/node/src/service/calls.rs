@@ -12,6 +12,7 @@ use meridian_model::limits::{MESSAGE_TIME, SHORT_CALL_BYTES};
 use tonic::Status;
 
 use super::bodies::{Inbound, Outbound};
+use super::door;
 use super::gate::{Admitted, Gate, check_room};
 use super::head::{Head, slim_request};
 use super::json;
@@ -73,9 +74,18 @@ impl Calls {
         {
             state.http.stop_reading(id);
             drop(state);
-            let respond = Respond::Stream(Outgoing(self.session.clone(), id));
-            let (token, charge) = (call.permit.id, call.charge);
-            desk.leave(request, millis_left, Waiting { method, token, respond, charge });
+            let (lanes, token, charge) = (&self.gate.api.meters.lanes, call.permit.id, call.charge);
+            match door::enter(lanes, Instant::now(), method.kind(), token) {
+                Ok(pass) => {
+                    let respond = Respond::Stream(Outgoing(self.session.clone(), id));
+                    desk.leave(
+                        request,
+                        millis_left,
+                        Waiting { method, token, pass, respond, charge },
+                    );
+                }
+                Err(why) => self.session.refuse_for_overload(id, why, lanes.are_best_avoided()),
+            }
         } else {
             drop(state);
             self.prove_long(id, method, call);

@@ -2,6 +2,9 @@
 //!
 //! One task does all its I/O. Each time that it runs, it reads a *portion* and begins the calls in
 //! it, writes all that is ready together, and charges the connection for what it now keeps.
+//!
+//! A connection that has had a call refused for overload *rests*: it is not read for a while. Its next
+//! calls then share their system calls, and a caller that ignores the hint cannot spin.
 
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
@@ -30,6 +33,7 @@ const READ_BYTES: usize = 16 << 10;
 /// A portion ends with the read that reaches one of these. Other tasks then get their turn.
 const PORTION_CALLS: usize = 128;
 const PORTION_BYTES: usize = 256 << 10;
+const REST: Duration = Duration::from_millis(40);
 /// A stranger is held to its limits after every so many bytes.
 const STRANGER_STEP_BYTES: usize = 16;
 
@@ -70,6 +74,8 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
         wire: Wire { socket, is_flushed: true },
         calls: Calls::new(gate),
         is_spent: false,
+        is_drained: true,
+        rests_until: None,
         ping_at: Instant::now() + KEEP_ALIVE,
     };
     let mut timer = pin!(sleep_until(connection.ping_at));
@@ -93,6 +99,9 @@ struct Connection {
     calls: Calls,
     /// It is a stranger that has sent all that it may.
     is_spent: bool,
+    /// The last read found nothing more. One that is behind must not rest, or it would never catch up.
+    is_drained: bool,
+    rests_until: Option<Instant>,
     ping_at: Instant,
 }
 
@@ -120,19 +129,26 @@ impl Connection {
         mut timer: Pin<&mut Sleep>,
         context: &mut Context,
     ) -> Poll<anyhow::Result<()>> {
-        let stop = self.read_portion(context)?;
+        let stop = if self.rests() { Stop::Waits } else { self.read_portion(context)? };
+        self.is_drained = stop == Stop::Waits;
         if stop == Stop::Ended {
             return Poll::Ready(Ok(()));
         }
         loop {
             let overdue = self.calls.next_overdue().map(Instant::from_std);
-            if let Some(sooner) = overdue.filter(|&at| at < timer.deadline()) {
+            let due = overdue.into_iter().chain(self.rests_until).min();
+            if let Some(sooner) = due.filter(|&at| at < timer.deadline()) {
                 timer.as_mut().reset(sooner);
             }
             if timer.as_mut().poll(context).is_pending() {
                 break;
             }
-            self.keep_time(Instant::now())?;
+            let now = Instant::now();
+            if self.rests_until.take_if(|until| *until <= now).is_some() {
+                self.is_drained = false;
+                context.waker().wake_by_ref();
+            }
+            self.keep_time(now)?;
             timer.as_mut().reset(self.ping_at);
         }
         let mut state = self.calls.session.state.lock();
@@ -147,6 +163,14 @@ impl Connection {
         drop(state);
         self.calls.session.recharge();
         Poll::Pending
+    }
+
+    fn rests(&mut self) -> bool {
+        let must_rest = std::mem::take(&mut self.calls.session.state.lock().must_rest);
+        if must_rest && self.is_drained {
+            self.rests_until.get_or_insert_with(|| Instant::now() + REST);
+        }
+        self.rests_until.is_some()
     }
 
     fn read_portion(&mut self, context: &mut Context) -> anyhow::Result<Stop> {

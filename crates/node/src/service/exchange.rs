@@ -24,7 +24,7 @@ use meridian_cluster::Role;
 use meridian_model::limits::{
     ITEM_BYTES, Limit, Metered, PAUSE_MAX, SMALL_READ_WALLETS, SUBMISSION_WEIGHT, UNANSWERED_ITEMS,
 };
-use meridian_model::{Invalid, LEGS_MAX, Reply, Request};
+use meridian_model::{Invalid, LEGS_MAX, Refusal, Reply, Request};
 use meridian_time::Monotonic;
 use slab::Slab;
 use tokio::sync::mpsc;
@@ -32,6 +32,7 @@ use tokio::time::Sleep;
 use tonic::{Status, Streaming};
 
 use super::access::Denial;
+use super::door::{self, Kind, Pass};
 use super::meters::Caller;
 use super::pile::Pile;
 use crate::lane::{FULL, Outlet, Tagged};
@@ -53,6 +54,8 @@ pub struct Exchange {
     /// Replies taken from a channel that did not fit in the last message.
     unpacked: std::vec::IntoIter<(u64, Reply)>,
     unanswered: usize,
+    /// For what it took while it had nothing unanswered, until the first answer to that.
+    pass: Option<Pass>,
     charge: Charge,
     opened: Instant,
     transit: Transit,
@@ -124,6 +127,7 @@ impl Exchange {
             wide: None,
             unpacked: Vec::new().into_iter(),
             unanswered: 0,
+            pass: None,
             opened: Instant::now(),
             transit: Transit::default(),
             pinged: false,
@@ -175,12 +179,24 @@ impl Exchange {
         received
     }
 
+    /// Batches that find the stream idle cost what a call does, and count as one. Admission limits the others.
+    fn knock(&mut self, batches: &[pb::Batch], items: usize) -> Result<(), Refusal> {
+        let Caller { meters, permit, role, .. } = &self.caller;
+        if self.unanswered == 0 && items > 0 && *role != Role::Auditor {
+            let kind =
+                if batches.iter().any(pb::Batch::has_writes) { Kind::Write } else { Kind::Read };
+            self.pass = Some(door::enter(&meters.lanes, Instant::now(), kind, permit.id)?);
+        }
+        Ok(())
+    }
+
     /// Batches that came together are dealt together, so that a lane gets few and full submissions.
     fn deal(&mut self, batches: Vec<pb::Batch>) {
         let items: usize = batches.iter().map(pb::Batch::items).sum();
         // That of the newest. What the others are older comes off their time left.
         let sent_micros = batches.iter().map(|batch| batch.sent_micros).max().unwrap_or(0);
         let transit = self.transit.of(sent_micros, Monotonic::ZERO + self.opened.elapsed().into());
+        let shut_out = self.knock(&batches, items).err();
         let Self { caller, replies, wide, .. } = self;
         let (lanes, full) = (&*caller.meters.lanes, self.unanswered >= UNANSWERED_ITEMS);
         let share = (items / lanes.count() * 5 / 4 + 4).min(SUBMISSION_WEIGHT);
@@ -207,6 +223,9 @@ impl Exchange {
                 failed.push((tag, Reply::Failed(denial.into())))
             }
             Ok(_) if full => failed.push((tag, Reply::Failed(FULL.into()))),
+            Ok(_) if let Some(refusal) = shut_out => {
+                failed.push((tag, Reply::Failed(refusal.into())))
+            }
             Ok(request) => {
                 let sort = match (kind_of(&request), &request) {
                     (None, _) => Sort::Prompt,
@@ -274,6 +293,7 @@ impl Exchange {
     fn pack(&mut self, context: &mut Context, answers: &mut AnswersBuilder) {
         while !answers.is_full() {
             if let Some((tag, reply)) = self.unpacked.next() {
+                self.pass.take().inspect(|&pass| door::finish(Instant::now(), pass, &reply));
                 answers.push(tag, reply);
                 self.unanswered -= 1;
             } else if let Poll::Ready(Some(replies)) = self.replies.receiver.poll_recv(context) {

@@ -19,6 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::access::Permit;
 use super::deadline::Deadline;
+use super::door::{self, Kind};
 use crate::lane::{Lanes, Submission};
 use crate::port::Place;
 
@@ -249,6 +250,11 @@ impl Caller {
     /// `seen` is that field of the call's message.
     pub async fn ask_within(&self, request: Request, deadline: Deadline, seen: i64) -> Reply {
         let (kind, lane) = (self.sorter()(&request), self.meters.lanes.of_request(&request));
+        let at_door = match request {
+            Request::Open { .. } => None,
+            Request::Transfer(_) => Some(Kind::Write),
+            _ => Some(Kind::Read),
+        };
         let (submission, reply) = Submission::one(request);
         let submission = submission.by(self.permit.id).above(vec![Timestamp::from_nanos(seen)]);
         let Some(submission) = deadline.apply(submission) else {
@@ -260,6 +266,17 @@ impl Caller {
                 return asked.await.expect("it does not panic");
             }
             Some(kind) => drop(self.submit(kind, lane, submission)),
+            None if let Some(kind) = at_door => {
+                let pass =
+                    match door::enter(&self.meters.lanes, Instant::now(), kind, self.permit.id) {
+                        Ok(pass) => pass,
+                        Err(refusal) => return Reply::Failed(refusal.into()),
+                    };
+                self.meters.lanes.submit(lane, submission);
+                let reply = reply.await.expect("every request is answered");
+                door::finish(Instant::now(), pass, &reply);
+                return reply;
+            }
             None => self.meters.lanes.submit(lane, submission),
         }
         reply.await.expect("every request is answered")

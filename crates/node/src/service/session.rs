@@ -1,18 +1,22 @@
 //! A connection's HTTP/2, which its calls share with its own task. They never touch the socket:
 //! when they leave something to write, that task is woken.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use hyper::header::HeaderMap;
 use hyper::{Response, StatusCode};
+use meridian_api::status_of;
 use meridian_http2::{Limits, Reset, Server, StreamId};
+use meridian_model::Refusal;
 use meridian_model::limits::{CALLS_PER_CONNECTION, FRAME_BYTES, WINDOW_BYTES, charge_for_frames};
 use parking_lot::Mutex;
 use tonic::Status;
 
 use super::head::Head;
+use super::tell_if_sick;
 use crate::port::Place;
 
 const LIMITS: Limits = Limits {
@@ -33,11 +37,13 @@ pub struct State {
     pub http: Server<Head>,
     /// The connection's task, while it waits.
     pub task: Option<Waker>,
+    /// One of its calls has found no room since it last rested.
+    pub must_rest: bool,
 }
 
 impl Session {
     pub fn new(place: Arc<Place>) -> Arc<Self> {
-        let state = State { http: Server::new(LIMITS), task: None };
+        let state = State { http: Server::new(LIMITS), task: None, must_rest: false };
         Arc::new(Self { place, state: state.into() })
     }
 
@@ -62,6 +68,23 @@ impl Session {
         let response: Response<()> = status.into_http();
         self.send_headers(id, Some(response.status()), response.headers(), true);
         self.with(|http| http.stop_reading(id));
+    }
+
+    /// The same for a short call that has been read. Its answer is kept for the next, since making it costs more than all the rest.
+    pub fn refuse_for_overload(&self, id: StreamId, refusal: Refusal, is_sick: bool) {
+        thread_local! {
+            static LAST: RefCell<Option<(Refusal, bool, Response<()>)>> = const { RefCell::new(None) };
+        }
+        LAST.with_borrow_mut(|last| {
+            last.take_if(|kept| (kept.0, kept.1) != (refusal, is_sick));
+            let (_, _, response) = last.get_or_insert_with(|| {
+                let mut response = status_of(refusal).into_http();
+                tell_if_sick(&mut response, is_sick);
+                (refusal, is_sick, response)
+            });
+            self.send_headers(id, Some(response.status()), response.headers(), true);
+        });
+        self.state.lock().must_rest = true;
     }
 
     fn send_headers(

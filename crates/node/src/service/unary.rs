@@ -10,12 +10,13 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use bytes::BufMut;
 use meridian_api::{SICK_HEADER, pb};
 use meridian_http2::Field;
 use meridian_model::limits::{Metered, SUBMISSION_WEIGHT};
-use meridian_model::{Reply, Request};
+use meridian_model::{Failure, Refusal, Reply, Request};
 use meridian_time::Timestamp;
 use prost::Message;
 use slab::Slab;
@@ -25,6 +26,7 @@ use tonic::Status;
 
 use super::access::Permit;
 use super::bodies::PREFIX_BYTES;
+use super::door::{self, Kind, Pass};
 use super::exchange::Replies;
 use super::ledger::{balances_reply, transfer_reply};
 use super::pile::Pile;
@@ -49,6 +51,13 @@ pub enum Method {
 impl Method {
     pub fn at(path: &str) -> Option<Self> {
         [Self::Transfer, Self::Balances, Self::Apply].into_iter().find(|it| it.path() == path)
+    }
+
+    pub fn kind(self) -> Kind {
+        match self {
+            Self::Transfer | Self::Apply => Kind::Write,
+            Self::Balances => Kind::Read,
+        }
     }
 
     pub fn path(self) -> &'static str {
@@ -101,6 +110,7 @@ pub struct Decoded {
 pub struct Waiting {
     pub method: Method,
     pub token: TokenId,
+    pub pass: Pass,
     pub respond: Respond,
     pub charge: Charge,
 }
@@ -161,9 +171,11 @@ async fn serve(
             }
             Some(answered) = replies.receiver.recv() => {
                 under_way.fetch_sub(answered.len(), Relaxed);
-                let is_sick = lanes.are_best_avoided();
+                let (is_sick, now) = (lanes.are_best_avoided(), Instant::now());
                 for (tag, reply) in answered {
-                    waiting.remove(tag as usize).answer(reply, is_sick);
+                    let call = waiting.remove(tag as usize);
+                    door::finish(now, call.pass, &reply);
+                    call.answer(reply, is_sick);
                 }
             }
         }
@@ -177,6 +189,11 @@ const TRAILERS: &[Field] = &[("grpc-status", b"0")];
 
 impl Waiting {
     fn answer(self, reply: Reply, is_sick: bool) {
+        if let Reply::Failed(Failure::Refused(refusal @ Refusal::Overloaded { .. })) = reply
+            && let Respond::Stream(Outgoing(session, id)) = &self.respond
+        {
+            return session.refuse_for_overload(*id, refusal, is_sick);
+        }
         let body = match self.method {
             Method::Transfer | Method::Apply => transfer_reply(reply).map(framed),
             Method::Balances => balances_reply(reply).map(framed),

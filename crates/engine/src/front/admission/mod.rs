@@ -15,10 +15,10 @@ mod window;
 
 use std::collections::VecDeque;
 
-use meridian_model::{GroupId, Overload};
-use meridian_protocol::FairQueue;
+use meridian_model::{GroupId, Overload, Refusal};
 use meridian_protocol::ports::TokenId;
 use meridian_protocol::timing::Profile;
+use meridian_protocol::{FairQueue, RetryHint};
 use meridian_time::{Monotonic, Span};
 
 use shares::Shares;
@@ -63,6 +63,7 @@ pub struct Admission<T> {
     under_way: usize,
     queued: usize,
     shares: Shares,
+    hint: RetryHint,
     /// The time for which there has been a queue, less the time for which there has been none. So a
     /// short lull buys only a short grace, and a load right at capacity does not get a whole new one.
     strain: Span,
@@ -86,6 +87,7 @@ impl<T> Admission<T> {
             under_way: 0,
             queued: 0,
             shares: Shares::default(),
+            hint: RetryHint::default(),
             strain: Span::ZERO,
             swept_at: Monotonic::ZERO,
             excused_until: Monotonic::ZERO,
@@ -189,7 +191,7 @@ impl<T> Admission<T> {
     }
 
     /// Gives up the queued requests that may wait no longer. Due every few milliseconds.
-    pub fn sweep(&mut self, now: Monotonic, mut refuse: impl FnMut(T, Overload)) {
+    pub fn sweep(&mut self, now: Monotonic, mut refuse: impl FnMut(T, Refusal)) {
         let is_excused =
             now < self.excused_until || self.is_outage_of(|it| self.is_stalled(now, it));
         let mut is_strained = false;
@@ -208,7 +210,9 @@ impl<T> Admission<T> {
                 for (_, item) in self.queues[group as usize].drain_while(token, is_over) {
                     self.queued -= 1;
                     self.shares.change(token, |it| it.queued -= 1);
-                    refuse(item, cause);
+                    let retry_after =
+                        if is_shed { self.hint.refuse(now) } else { Overload::RETRY_AFTER };
+                    refuse(item, Refusal::Overloaded { cause, retry_after });
                 }
             }
             self.end_turn_of(group);
@@ -249,6 +253,7 @@ impl<T> Admission<T> {
     pub fn finish(&mut self, now: Monotonic, group: GroupId, token: TokenId) {
         self.shares.change(token, |it| it.under_way -= 1);
         self.windows[group as usize].finish(now, self.profile.admitted_latency);
+        self.hint.count_answer(now);
         self.under_way -= 1;
     }
 

@@ -78,7 +78,12 @@ impl Scene {
                 self.start(group, token, came);
             }
             if millisecond % 10 == 0 {
-                let refuse = |(group, came), cause| self.refused.push((group, now - came, cause));
+                let refuse = |(group, came), refusal| {
+                    let meridian_model::Refusal::Overloaded { cause, .. } = refusal else {
+                        panic!("{refusal}")
+                    };
+                    self.refused.push((group, now - came, cause));
+                };
                 self.admission.sweep(now, refuse);
             }
         }

@@ -167,7 +167,7 @@ fn node_view(node: &meridian_cluster::Node, status: &Option<pb::NodeStatus>) -> 
             "confirmed": counter("confirmed"),
             "declined": counter("declined"),
             "reads": counter("reads"),
-            "refused": counter("refused") + counter("requests_shed"),
+            "refused": counter("refused") + counter("requests_shed") + counter("refused_busy"),
             "transfer_nanos": counter("transfer_nanos"),
             "commit_wait_nanos": counter("commit_wait_nanos"),
         },

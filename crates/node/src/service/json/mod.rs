@@ -6,6 +6,7 @@ pub mod http2;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::stream::{self, BoxStream};
@@ -23,6 +24,7 @@ use tonic::{Code, Status};
 
 use super::access::Permit;
 use super::bodies::PREFIX_BYTES;
+use super::door;
 use super::gate::{Admitted, Gate, check_room};
 use super::head::{Head, slim_request};
 use super::methods::Rules;
@@ -115,9 +117,12 @@ impl Call {
             && let Some(desk) = gate.api.desk_of(place)
             && let Some(request) = method.decode_for(&permit, &message)
         {
+            let entered =
+                door::enter(&gate.api.meters.lanes, Instant::now(), method.kind(), permit.id);
+            let pass = entered.map_err(Failure::from)?;
             let (task, reply) = oneshot::channel();
             let waiting =
-                Waiting { method, token: permit.id, respond: Respond::Task(task), charge };
+                Waiting { method, token: permit.id, pass, respond: Respond::Task(task), charge };
             desk.leave(request, millis_left, waiting);
             let reply = reply.await.map_err(|_| Failure::Unknown)??;
             return Ok(whole(&gate, route.answer(&reply[PREFIX_BYTES..])));
