@@ -94,6 +94,9 @@ func (c *Client) exchange(ctx context.Context, t tries, it *item) (Snapshot, err
 }
 
 func (c *Client) flush(n *node, q *queue) {
+	if n.room.isBusy() {
+		time.Sleep(busyLinger)
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.flying > 0 {

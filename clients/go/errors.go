@@ -82,7 +82,14 @@ type failure struct {
 	retryAfter time.Duration
 	// isOverLimit is set if what has no room is the caller's share of that node alone.
 	isOverLimit bool
+	// cause is why else the node has no room.
+	cause string
 }
+
+const causeBusy, causeLasting = "busy", "lasting"
+
+// isExcess reports whether the node is sent more than it can do.
+func (f *failure) isExcess() bool { return f.cause == causeBusy || f.cause == causeLasting }
 
 func (n *node) late(shun time.Duration) *failure {
 	return &failure{message: n.address + ": no answer came in time", shun: shun}
@@ -107,7 +114,7 @@ func (n *node) said(word *pb.Failure) *failure {
 	}
 	if refused := word.GetRefused(); refused != nil {
 		f.noEffect, f.retryAfter = true, time.Duration(refused.RetryAfterNanos)
-		f.isOverLimit = refused.Limit != ""
+		f.isOverLimit, f.cause = refused.Limit != "", refused.Cause
 		switch refused.Reason {
 		case pb.Refused_REASON_CLOCK_UNSYNCHRONISED, pb.Refused_REASON_CLOCK_TOO_UNCERTAIN,
 			pb.Refused_REASON_CLOCK_NOT_JOINED, pb.Refused_REASON_NO_WITNESS:

@@ -37,6 +37,7 @@ type node struct {
 	address               string
 	shunnedUntil, heardAt instant
 	transfers, reads      queue
+	room                  room
 
 	mu   sync.Mutex
 	link *link
@@ -202,7 +203,9 @@ func (c *Client) look(n *node) bool {
 	n.mu.Lock()
 	isQuiet, limit := len(n.calls) > 0 && n.heardAt.age() > probeGap, silence+2*n.roundTrip
 	n.mu.Unlock()
-	isSilent := (isQuiet || c.routesAskedAt.age() > routesGap) && c.askRoutes(n, limit) != nil && n.heardAt.age() >= limit
+	// An overloaded node is slow, and probes would only add to its load.
+	isOverloaded := n.room.isBusy() || n.room.isFull()
+	isSilent := !isOverloaded && (isQuiet || c.routesAskedAt.age() > routesGap) && c.askRoutes(n, limit) != nil && n.heardAt.age() >= limit
 
 	n.mu.Lock()
 	defer n.mu.Unlock()

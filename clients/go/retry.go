@@ -89,13 +89,16 @@ func (t *tries) failed(n *node, f *failure) time.Duration {
 	return t.backoff()
 }
 
+// isUnknown reports whether it would end so. A late answer is better than that, so it is never held back.
+func (t *tries) isUnknown() bool { return t.writes && t.inDoubt }
+
 func (t *tries) isRejected() bool { return t.last != nil && t.last.permanent != nil }
 
 // err is the request's error. Even "invalid" does not settle an earlier try, which a paused node may still hold.
 func (t *tries) err(ctx context.Context) error {
 	class := ErrRefused
 	isHalfApplied := t.isRejected() && errors.Is(t.last.permanent, ErrHalfApplied)
-	if t.writes && t.inDoubt && !isHalfApplied {
+	if t.isUnknown() && !isHalfApplied {
 		class = ErrUnknown
 	} else if t.isRejected() {
 		return t.last.permanent
@@ -130,12 +133,20 @@ func retryStarted[T any](ctx context.Context, c *Client, t tries, start func(ctx
 	defer cancel()
 	results, timer := make(chan result, 1), time.NewTimer(math.MaxInt64)
 	defer timer.Stop()
+	deadline, _ := ctx.Deadline()
+	roomEnds := time.Now().Add(time.Until(deadline) / roomShare)
 	var (
 		open, serial int
 		// current is the node of the try whose failure leads to the next.
 		current *node
 		isPaid  bool
+		isShed  bool
 	)
+	// A backlog that waited out its deadlines would keep the node overloaded long after the surge.
+	backOff := func(wait time.Duration) {
+		isShed = t.last.isExcess() && open == 0 && !t.isUnknown() && time.Until(roomEnds) < wait
+		timer.Reset(wait)
+	}
 	moveOn := func(n *node, f *failure) {
 		wait := t.failed(n, f)
 		current, isPaid = nil, wait > 0
@@ -143,10 +154,14 @@ func retryStarted[T any](ctx context.Context, c *Client, t tries, start func(ctx
 			// A rejection ends the sending, or a newer copy would always be in doubt. The open ones may yet end.
 			wait = t.grown(patience)
 		}
-		timer.Reset(wait)
+		backOff(wait)
 	}
 	sendNext := func() {
 		n := c.cluster.pick(&t)
+		if f := n.room.take(); f != nil && !t.isUnknown() {
+			moveOn(n, f)
+			return
+		}
 		if f := c.reach(ctx, n, t.grown(silence)); f != nil {
 			moveOn(n, f)
 			return
@@ -161,7 +176,7 @@ func retryStarted[T any](ctx context.Context, c *Client, t tries, start func(ctx
 	if ctx.Err() == nil && c.ctx.Err() == nil {
 		sendNext()
 	}
-	for ctx.Err() == nil && c.ctx.Err() == nil && !(t.isRejected() && (open == 0 || !t.writes)) {
+	for ctx.Err() == nil && c.ctx.Err() == nil && !isShed && !(t.isRejected() && (open == 0 || !t.writes)) {
 		// Closing the client ends every open try. Those requests need not all queue on its one channel.
 		var closed <-chan struct{}
 		if open == 0 {
@@ -173,8 +188,10 @@ func retryStarted[T any](ctx context.Context, c *Client, t tries, start func(ctx
 		case r := <-results:
 			if open--; r.failed == nil {
 				c.budget.earn(isPaid)
+				r.from.room.answered()
 				return r.value, nil
 			}
+			r.from.room.failed(r.failed)
 			t.inDoubt = t.inDoubt || !r.failed.noEffect
 			isCurrent := current != nil && r.serial == serial
 			if !t.isRejected() && ctx.Err() == nil && (isCurrent || r.failed.permanent != nil) {
@@ -188,7 +205,7 @@ func retryStarted[T any](ctx context.Context, c *Client, t tries, start func(ctx
 			case current != nil:
 				moveOn(current, current.late(0))
 			case isPaid && !c.budget.spend():
-				timer.Reset(t.backoff())
+				backOff(t.backoff())
 			default:
 				sendNext()
 			}

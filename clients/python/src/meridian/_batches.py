@@ -24,6 +24,7 @@ from meridian._retry import (
     SILENCE,
     UNAUTHENTICATED,
     Budget,
+    Room,
     TryFailed,
 )
 from meridian._transport import Call, CallFailed
@@ -56,6 +57,8 @@ class Batcher:
         self._budget = Budget()
         self._due: list[Item] = []
         self._streams: dict[tuple[Node, bool], _Stream] = {}
+        self._rooms: dict[Node, Room] = defaultdict(Room)
+        self._lingering: dict[tuple[Node, type[Item]], list[Item]] = {}
         self._next_tag = 0
 
     def submit(self, item: Item, results: Results, index: int) -> None:
@@ -75,6 +78,7 @@ class Batcher:
 
     def _flush(self) -> None:
         due, self._due = self._due, []
+        now = time.monotonic()
         first_picks: dict[tuple[int, bool], Node] = {}
         # Reads and transfers go apart, since a token may be denied the one and not the other.
         piles: dict[tuple[Node, type[Item]], list[Item]] = defaultdict(list)
@@ -85,17 +89,42 @@ class Batcher:
                 node = first_picks[to]
             else:
                 node = first_picks[to] = item.pick(self._cluster)
+            if not item.failures:
+                item.room_ends = now + (item.deadline - now) / Room.DEADLINE_SHARE
             piles[node, type(item)].append(item)
-        for (node, _), pile in piles.items():
-            start = weight = 0
-            for end, item in enumerate(pile, 1):
-                weight += len(item.wallets) + 1
-                if weight >= _WALLETS_PER_BATCH or end == len(pile):
-                    if self._links.is_ready(node):
-                        self._send(node, pile[start:end])
-                    else:
-                        self._links.spawn(self._send_once_reached(node, pile[start:end]))
-                    start, weight = end, 0
+        for (node, kind), pile in piles.items():
+            self._hold_back_excess(node, pile)
+            if (node, kind) in self._lingering:
+                self._lingering[node, kind] += pile
+            elif self._rooms[node].is_busy():
+                self._lingering[node, kind] = pile
+                self._loop.call_later(Room.BUSY_LINGER, self._end_linger, node, kind)
+            else:
+                self._send_pile(node, pile)
+
+    def _end_linger(self, node: Node, kind: type[Item]) -> None:
+        self._send_pile(node, self._lingering.pop((node, kind)))
+
+    def _send_pile(self, node: Node, pile: list[Item]) -> None:
+        start = weight = 0
+        for end, item in enumerate(pile, 1):
+            weight += len(item.wallets) + 1
+            if weight >= _WALLETS_PER_BATCH or end == len(pile):
+                if self._links.is_ready(node):
+                    self._send(node, pile[start:end])
+                else:
+                    self._links.spawn(self._send_once_reached(node, pile[start:end]))
+                start, weight = end, 0
+
+    def _hold_back_excess(self, node: Node, pile: list[Item]) -> None:
+        room = self._rooms[node]
+        excess = pile[room.take(len(pile)) :]
+        del pile[len(pile) - len(excess) :]
+        for item in excess:
+            if item.is_unknown():
+                pile.append(item)
+            else:
+                self._retry(item, node, room.refusal)
 
     async def _send_once_reached(self, node: Node, items: Sequence[Item]) -> None:
         try:
@@ -161,11 +190,14 @@ class Batcher:
                 item.has_ended = True
                 item.results.set(item.index, answer)
                 paid += item.is_paid
-        self._budget.earn(before - len(waiting), paid)
+        answered = before - len(waiting)
+        self._budget.earn(answered, paid)
         for alike in answers.failed:
             for tag in alike.tags:
                 failed = TryFailed.of_failure(node, alike.failure)
+                self._rooms[node].failed(node, failed)
                 self._try_failed(waiting.pop(tag), tag, node, failed)
+        self._rooms[node].answered(answered)
 
     def _move_on(self, node: Node, waiting: dict[int, Item], tags: range) -> None:
         for tag in tags:
@@ -190,13 +222,21 @@ class Batcher:
         if wait == 0:
             self._enqueue(item)
         elif wait is not None:
-            self._loop.call_later(wait, self._retry_within_budget, item)
+            self._back_off(item, wait)
         elif item.open_tries and not (failed.permanent and not item.writes):
             # The tries that are open may yet be answered, or ruled out.
             left = item.limit(SILENCE + PATIENCE) if failed.permanent else item.limit(float("inf"))
             self._loop.call_later(left, self._give_up, item)
         else:
             self._give_up(item)
+
+    def _back_off(self, item: Item, wait: float) -> None:
+        """A backlog that waited out its deadlines would keep a node overloaded after the surge."""
+        is_excess = item.last and item.last.cause in Room.CAUSES and not item.is_unknown()
+        if is_excess and not item.open_tries and time.monotonic() + wait > item.room_ends:
+            self._give_up(item)
+        else:
+            self._loop.call_later(wait, self._retry_within_budget, item)
 
     def _retry_within_budget(self, item: Item) -> None:
         left = item.deadline - time.monotonic()
@@ -208,7 +248,7 @@ class Batcher:
             item.is_paid = True
             self._enqueue(item)
         else:
-            self._loop.call_later(min(item.backoff(), left), self._retry_within_budget, item)
+            self._back_off(item, min(item.backoff(), left))
 
     def _give_up(self, item: Item) -> None:
         if not item.has_ended:

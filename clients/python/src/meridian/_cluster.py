@@ -18,6 +18,7 @@ class Node:
     address: str
     region: int | None = None
     shunned_until: float = 0.0
+    overloaded_until: float = 0.0
     is_sick: bool = False
     """By its last routes."""
 

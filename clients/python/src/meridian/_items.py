@@ -46,6 +46,8 @@ class Item(Tries):
     current: int | None = None
     """The tag of the try whose failure leads to the next."""
     is_paid = False
+    room_ends: float
+    """After that it waits for no overloaded node."""
 
 
 def _numbers(code: str, values: Iterable[int]) -> "array[int]":

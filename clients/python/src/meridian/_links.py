@@ -139,7 +139,9 @@ class Links:
             await asyncio.sleep(PROBE_GAP)
             now = time.monotonic()
             is_quiet = link.connection.calls and now - link.connection.heard_at > PROBE_GAP
-            if is_quiet or now - self._routes_asked_at > ROUTES_GAP:
+            is_due = is_quiet or now - self._routes_asked_at > ROUTES_GAP
+            # An overloaded node is slow, and probes would only add to its load.
+            if is_due and now >= node.overloaded_until:
                 await self._probe(node, link)
         link.is_watched = False
 

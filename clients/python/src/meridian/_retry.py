@@ -45,6 +45,8 @@ class TryFailed(Exception):
     """Set if the node has no room."""
     is_over_limit: bool = False
     """What has no room is the caller's share of that node alone."""
+    cause: str = ""
+    """Why else the node has no room."""
     timed_out: bool = False
 
     @classmethod
@@ -68,7 +70,7 @@ class TryFailed(Exception):
             return cls(message)
         shun = SHUN if failure.refused.reason in _BLAMES_NODE else 0.0
         wait, limit = failure.refused.retry_after_nanos / 1e9, failure.refused.limit
-        return cls(message, True, shun=shun, retry_after=wait, is_over_limit=bool(limit))
+        return cls(message, True, None, shun, wait, bool(limit), failure.refused.cause)
 
     @classmethod
     def of_call(cls, node: Node, error: CallFailed) -> "TryFailed":
@@ -102,6 +104,54 @@ class Budget:
         return affordable
 
 
+class Room:
+    """Spares an overloaded node, whose time even a refusal takes.
+
+    One that has too many calls is sent fewer and larger batches. One that has too many requests is
+    sent little more than it answers.
+    """
+
+    CAUSES = ("busy", "lasting")
+    CALM = 0.5
+    """The least time for which a node counts as overloaded after it last said so. It is stretched
+    up to three times at random, or all clients would come back together."""
+    BUSY_LINGER = 0.2
+    TRIES_PER_ANSWER = 1.25
+    """Above one, so that the client finds out when the node has more room."""
+    CREDIT_MAX = 4096
+    DEADLINE_SHARE = 5
+    """A request waits for room for one such part of its deadline."""
+
+    def __init__(self) -> None:
+        self.refusal = TryFailed("")
+        self._busy_until = self._full_until = self._credit = 0.0
+
+    def is_busy(self) -> bool:
+        return time.monotonic() < self._busy_until
+
+    def take(self, wanted: int) -> int:
+        """How many of so many tries may be sent. The others count as refused again."""
+        if time.monotonic() >= self._full_until:
+            return wanted
+        taken = min(wanted, int(self._credit))
+        self._credit -= taken
+        return taken
+
+    def answered(self, count: int) -> None:
+        self._credit = min(self._credit + self.TRIES_PER_ANSWER * count, self.CREDIT_MAX)
+
+    def failed(self, node: Node, failed: TryFailed) -> None:
+        if failed.cause not in self.CAUSES:
+            return
+        now = time.monotonic()
+        node.overloaded_until = now + self.CALM * random.uniform(1, 3)
+        if failed.cause == "busy":
+            self._busy_until = node.overloaded_until
+        else:
+            self._credit *= now < self._full_until
+            self.refusal, self._full_until = failed, node.overloaded_until
+
+
 class Tries:
     """The tries of one request. The defaults cost nothing until one has failed."""
 
@@ -114,6 +164,10 @@ class Tries:
 
     def __init__(self, wallet: int, deadline: float, writes: bool = False) -> None:
         self.wallet, self.deadline, self.writes = wallet, deadline, writes
+
+    def is_unknown(self) -> bool:
+        """Whether it would end so. A late answer is better than that, so it is never held back."""
+        return self.writes and self.in_doubt
 
     def pick(self, cluster: Cluster) -> Node:
         group = cluster.group_of(self.wallet)
@@ -146,7 +200,7 @@ class Tries:
     def error(self) -> MeridianError:
         message = self.last.message if self.last else "no answer came in time"
         permanent = self.last.permanent if self.last else None
-        if self.writes and self.in_doubt and not isinstance(permanent, HalfApplied):
+        if self.is_unknown() and not isinstance(permanent, HalfApplied):
             # Even "invalid" does not settle an earlier try, which a paused node may still hold.
             return Unknown(message)
         return permanent or Refused(message)

@@ -45,7 +45,9 @@ final class Batches {
     var to = new Destination(item.sent.node, item.wallets == null);
     if (!queues.containsKey(to)) {
       queues.put(to, new ArrayDeque<>());
-      links.after(to.node.calls.isEmpty() ? 0 : LINGER, () -> flush(to.node, queues.remove(to)));
+      long usual = to.node.calls.isEmpty() ? 0 : LINGER;
+      long linger = to.node.room.isBusy() ? Room.BUSY_LINGER : usual;
+      links.after(linger, () -> flush(to.node, queues.remove(to)));
     }
     queues.get(to).add(item);
   }

@@ -18,7 +18,7 @@ import meridian.v1.Types;
  * @param permanent set if trying again cannot help
  * @param shunNanos how long to pass the node over, if it is itself at fault
  * @param retryAfterNanos set if the node has no room
- * @param isOverLimit set if what has no room is the caller's share of that node alone
+ * @param lack what has no room, if anything
  * @param denial the status of a call that was denied as a whole, or else null
  */
 record Failure(
@@ -27,8 +27,19 @@ record Failure(
     MeridianException permanent,
     long shunNanos,
     long retryAfterNanos,
-    boolean isOverLimit,
+    Lack lack,
     Status.Code denial) {
+  enum Lack {
+    /** Nothing, or something that soon passes. */
+    OTHER,
+    /** The caller's share of that node alone. */
+    LIMIT,
+    /** The node has too many calls. */
+    BUSY,
+    /** The node has too many requests. */
+    LASTING
+  }
+
   static final long SHUN = 250_000_000;
   static final long SHUN_SILENT = 2_000_000_000;
 
@@ -45,11 +56,11 @@ record Failure(
 
   static Failure late(Node node, long shunNanos) {
     return new Failure(
-        node.address + ": no answer came in time", false, null, shunNanos, 0, false, null);
+        node.address + ": no answer came in time", false, null, shunNanos, 0, Lack.OTHER, null);
   }
 
   static Failure broken(Node node, String how) {
-    return new Failure(node.address + ": " + how, false, null, SHUN, 0, false, null);
+    return new Failure(node.address + ": " + how, false, null, SHUN, 0, Lack.OTHER, null);
   }
 
   /** What the node's own word amounts to. */
@@ -65,16 +76,27 @@ record Failure(
                   kind,
                   word.getInvalid().getWallet(),
                   word.getInvalid().getTimestamp());
-      return new Failure(message, true, error, 0, 0, false, null);
+      return new Failure(message, true, error, 0, 0, Lack.OTHER, null);
     }
     if (word.hasHalfApplied()) {
       return new Failure(
-          message, false, new MeridianException.HalfApplied(word.getMessage()), 0, 0, false, null);
+          message,
+          false,
+          new MeridianException.HalfApplied(word.getMessage()),
+          0,
+          0,
+          Lack.OTHER,
+          null);
     }
     long shun = BLAME_THE_NODE.contains(word.getRefused().getReason()) ? SHUN : 0;
     long wait = word.getRefused().getRetryAfterNanos();
-    boolean isOverLimit = !word.getRefused().getLimit().isEmpty();
-    return new Failure(message, word.hasRefused(), null, shun, wait, isOverLimit, null);
+    Lack lack =
+        switch (word.getRefused().getCause()) {
+          case "busy" -> Lack.BUSY;
+          case "lasting" -> Lack.LASTING;
+          default -> word.getRefused().getLimit().isEmpty() ? Lack.OTHER : Lack.LIMIT;
+        };
+    return new Failure(message, word.hasRefused(), null, shun, wait, lack, null);
   }
 
   /** What a failed call amounts to. */
@@ -82,7 +104,8 @@ record Failure(
     String how = String.valueOf(status.getDescription());
     return switch (status.getCode()) {
       case UNAUTHENTICATED, PERMISSION_DENIED ->
-          new Failure(how, true, new MeridianException.Denied(how), 0, 0, false, status.getCode());
+          new Failure(
+              how, true, new MeridianException.Denied(how), 0, 0, Lack.OTHER, status.getCode());
       // The caller has stopped waiting, or the node was found silent and shunned.
       case CANCELLED, DEADLINE_EXCEEDED -> late(node, 0);
       default ->
@@ -92,14 +115,22 @@ record Failure(
     };
   }
 
+  boolean isOverLimit() {
+    return lack == Lack.LIMIT;
+  }
+
+  /** Whether the node is sent more than it can do. */
+  boolean isExcess() {
+    return lack == Lack.BUSY || lack == Lack.LASTING;
+  }
+
   /** The same, if it came before the request left, or says nothing of whether it had an effect. */
   Failure withNoEffect(boolean noEffect) {
-    return new Failure(
-        message, noEffect, permanent, shunNanos, retryAfterNanos, isOverLimit, denial);
+    return new Failure(message, noEffect, permanent, shunNanos, retryAfterNanos, lack, denial);
   }
 
   /** The same, if it only cut a request off, and says nothing of that request. */
   Failure inconclusive() {
-    return new Failure(message, false, null, shunNanos, retryAfterNanos, isOverLimit, null);
+    return new Failure(message, false, null, shunNanos, retryAfterNanos, lack, null);
   }
 }

@@ -270,7 +270,9 @@ final class Links {
           }
         };
     boolean isQuiet = !node.calls.isEmpty() && now - node.heardAt > PROBE_GAP;
-    if (!isQuiet && now - routesAskedAt < ROUTES_GAP) {
+    // An overloaded node is slow, and probes would only add to its load.
+    boolean isOverloaded = node.room.isBusy() || node.room.isFull();
+    if (isOverloaded || (!isQuiet && now - routesAskedAt < ROUTES_GAP)) {
       lookAgain.run();
       return;
     }

@@ -26,6 +26,7 @@ final class Node {
   /** Those that another node could take over. */
   final Set<ClientCall<?, ?>> calls = new HashSet<>();
 
+  final Room room = new Room();
   boolean isWatched;
   long heardAt = System.nanoTime();
   long roundTripNanos;

@@ -94,15 +94,18 @@ final class Requests {
 
       void answer(T value) {
         budget = Math.min(budget + (isPaid ? 1.1 : 0.1), RETRIES_MAX);
+        node.room.answered();
         end(() -> result.complete(value));
       }
 
       void answerWithError(MeridianException error) {
+        node.room.answered();
         end(() -> result.completeExceptionally(error));
       }
 
       void fail(Failure failure) {
         openTries--;
+        node.room.failed(failure);
         tries.isInDoubt |= !failure.noEffect();
         if (tries.isRejected() && openTries == 0) {
           giveUp();
@@ -114,11 +117,16 @@ final class Requests {
 
     private void tryAgain() {
       if (isPaid && !spendRetry()) {
-        after(tries.backoff(), this::tryAgain);
+        backOff(tries.backoff());
         return;
       }
       Try next = new Try();
       current = next;
+      Failure noRoom = next.node.room.take();
+      if (noRoom != null && !tries.isUnknown()) {
+        moveOn(next.node, noRoom);
+        return;
+      }
       if (links.isReady(next.node)) {
         send(next);
         return;
@@ -154,13 +162,21 @@ final class Requests {
       current = null;
       isPaid = wait > 0;
       if (!tries.isRejected()) {
-        after(wait, this::tryAgain);
+        backOff(wait);
       } else if (openTries > 0 && tries.writes) {
         // A rejection ends the sending, or a newer copy would always be in doubt. Open ones may yet
         // end.
         after(tries.grown(Tries.PATIENCE), this::giveUp);
       } else {
         giveUp();
+      }
+    }
+
+    private void backOff(long nanos) {
+      if (openTries == 0 && tries.isShed(nanos)) {
+        giveUp();
+      } else {
+        after(nanos, this::tryAgain);
       }
     }
 

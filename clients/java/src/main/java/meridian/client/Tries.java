@@ -20,6 +20,7 @@ final class Tries {
   /** Some try was sent, and its node did not rule it out. */
   boolean isInDoubt;
 
+  private final long roomEnds;
   private final long wallet;
   private final List<Node> tried = new ArrayList<>();
   private Failure last;
@@ -28,6 +29,7 @@ final class Tries {
     this.wallet = wallet;
     this.writes = writes;
     deadline = System.nanoTime() + timeoutNanos;
+    roomEnds = System.nanoTime() + timeoutNanos / Room.DEADLINE_SHARE;
   }
 
   Node pick(Cluster cluster) {
@@ -67,6 +69,19 @@ final class Tries {
     return least + ThreadLocalRandom.current().nextLong(least);
   }
 
+  /**
+   * Whether it ends rather than wait so long for room. A backlog that waited out its deadlines
+   * would keep the node overloaded long after the surge.
+   */
+  boolean isShed(long wait) {
+    return last.isExcess() && !isUnknown() && roomEnds - System.nanoTime() < wait;
+  }
+
+  /** Whether it would end so. A late answer is better than that, so it is never held back. */
+  boolean isUnknown() {
+    return writes && isInDoubt;
+  }
+
   boolean isRejected() {
     return last != null && last.permanent() != null;
   }
@@ -76,7 +91,7 @@ final class Tries {
     String message = last == null ? "no answer came in time" : last.message();
     boolean isHalfApplied =
         isRejected() && last.permanent() instanceof MeridianException.HalfApplied;
-    if (writes && isInDoubt && !isHalfApplied) {
+    if (isUnknown() && !isHalfApplied) {
       return new MeridianException.Unknown(message);
     }
     return isRejected() ? last.permanent() : new MeridianException.Refused(message);
