@@ -45,7 +45,7 @@ export function walletsOf(wallets: readonly bigint[]): bigint[] {
   if (wallets.length > READ_WALLETS_MAX) {
     throw new Invalid("OVERSIZED", `a read has at most ${READ_WALLETS_MAX} wallets`);
   }
-  return Array.from(wallets, walletOf);
+  return [...wallets].map(walletOf);
 }
 
 export interface Halves {
@@ -86,7 +86,7 @@ function legsOf(legs: readonly Leg[] = [], currency?: string): Required<Leg>[] {
   if (legs.length > LEGS_MAX) {
     throw new Invalid("LEG_COUNT", `a transfer has 2 to ${LEGS_MAX} legs, not ${legs.length}`);
   }
-  return Array.from(legs, (leg) => ({
+  return [...legs].map((leg) => ({
     wallet: walletOf(leg.wallet),
     change: signed("a leg's change", leg.change),
     currency: currencyOf(leg.currency ?? currency),

@@ -60,26 +60,37 @@ struct Details {
 
 impl<'a> From<&'a Transfer> for Content<'a> {
     fn from(transfer: &'a Transfer) -> Self {
-        Self {
-            owner: transfer.identity.owner,
-            id: Id(transfer.identity.id),
-            legs: transfer.legs.iter().map(|leg| (leg.wallet, leg.change)).collect(),
-            currency: transfer.currency.as_ref().map(Currency::to_string),
-            details: transfer.operation.as_deref().map(Details::from),
-            reference: &transfer.reference,
-        }
+        Self::of(transfer, None)
     }
 }
 
-impl Content<'_> {
+impl<'a> Content<'a> {
+    /// With `only`, its lists have that wallet's entries alone.
+    pub fn of(transfer: &'a Transfer, only: Option<WalletId>) -> Self {
+        let is_shown = |wallet| only.is_none_or(|only| only == wallet);
+        let legs = transfer.legs.iter().filter(|leg| is_shown(leg.wallet));
+        Self {
+            owner: transfer.identity.owner,
+            id: Id(transfer.identity.id),
+            legs: legs.map(|leg| (leg.wallet, leg.change)).collect(),
+            currency: transfer.currency.as_ref().map(Currency::to_string),
+            details: transfer.operation.as_deref().map(|it| Details::of(it, is_shown)),
+            reference: &transfer.reference,
+        }
+    }
+
     /// Names the owner's currency, even if the sender did not.
     pub fn in_currency(self, currency: Currency) -> Self {
         Self { currency: Some(currency.to_string()), ..self }
     }
 }
 
-impl From<&Operation> for Details {
-    fn from(Operation { plan, kind, deadline }: &Operation) -> Self {
+impl Details {
+    fn of(
+        Operation { plan, kind, deadline }: &Operation,
+        is_shown: impl Fn(WalletId) -> bool,
+    ) -> Self {
+        let steps = || plan.steps.iter().filter(|step| is_shown(step.wallet));
         let held = |step: &Step| match step.action {
             Action::Reserve(amount) => Some((step.wallet, amount)),
             Action::Release(amount @ 1..) => Some((step.wallet, -amount)),
@@ -87,8 +98,8 @@ impl From<&Operation> for Details {
         };
         let of = |operation| Self {
             operation,
-            currencies: plan.steps.iter().map(|step| step.currency.to_string()).collect(),
-            held: plan.steps.iter().filter_map(held).collect(),
+            currencies: steps().map(|step| step.currency.to_string()).collect(),
+            held: steps().filter_map(held).collect(),
             valid_until: deadline.map(date),
             ..Self::default()
         };
@@ -98,7 +109,8 @@ impl From<&Operation> for Details {
                 Self { refunds: original, privileged, ..of("transfer") }
             }
             Kind::Hold { ref legs, expiry } => {
-                let hold_legs = legs.iter().map(|it| (it.wallet, it.change)).collect();
+                let shown = legs.iter().filter(|it| is_shown(it.wallet));
+                let hold_legs = shown.map(|it| (it.wallet, it.change)).collect();
                 let (expires_at, expires_after) = match expiry {
                     Expiry::At(timestamp) => (Some(date(timestamp)), None),
                     Expiry::After(span) => {

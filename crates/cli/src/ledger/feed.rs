@@ -2,6 +2,7 @@
 
 use std::io::{self, BufWriter, Write};
 
+use anyhow::Context;
 use meridian_client::{Client, Cursor, Error, Role};
 use meridian_model::feed::{Event, Kind, Partition, Query};
 use meridian_model::{Currency, Kind as OperationKind, Reason, Verdict, WalletId};
@@ -10,8 +11,12 @@ use serde::Serialize;
 
 use super::content::Content;
 use super::json::{as_text, ts_and_time};
+use super::sink::{Delivery, Target};
 use super::times::{self, Moment, Start, date};
 use super::{Failed, Session, explain};
+
+const SAVED_ADVICE: &str = "cannot go on from the sink's saved place. To start afresh, give --after, \
+    and a new --name or --cursor-file";
 
 #[derive(clap::Args)]
 #[command(after_help = times::HELP)]
@@ -29,7 +34,51 @@ pub struct Feed {
     #[arg(long)]
     cursors: bool,
     #[command(flatten)]
+    kinds: Kinds,
+    #[command(flatten)]
+    delivery: Delivery,
+    #[command(flatten)]
     session: Session,
+}
+
+#[derive(clap::Args)]
+pub struct Kinds {
+    /// Only events of these kinds, and watermarks. [default: all]
+    #[arg(long, value_enum, value_delimiter = ',', ignore_case = true)]
+    kinds: Vec<EventKind>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum EventKind {
+    Commit,
+    Hold,
+    Void,
+    Terms,
+    Decline,
+    Open,
+}
+
+impl EventKind {
+    /// `None` for a watermark.
+    fn of(event: &Event) -> Option<Self> {
+        Some(match &event.kind {
+            Kind::Decided { outcome, .. } if outcome.verdict != Verdict::Confirmed => Self::Decline,
+            Kind::Decided { transfer, .. } => match transfer.kind() {
+                Some(OperationKind::Hold { .. }) => Self::Hold,
+                Some(OperationKind::Void { .. }) => Self::Void,
+                Some(OperationKind::Amend { .. }) => Self::Terms,
+                _ => Self::Commit,
+            },
+            Kind::Opened { .. } => Self::Open,
+            Kind::Complete => return None,
+        })
+    }
+}
+
+impl Kinds {
+    pub fn has(&self, event: &Event) -> bool {
+        self.kinds.is_empty() || EventKind::of(event).is_none_or(|it| self.kinds.contains(&it))
+    }
 }
 
 fn partition(text: &str) -> Result<Partition, &'static str> {
@@ -44,6 +93,9 @@ fn partition(text: &str) -> Result<Partition, &'static str> {
 impl Feed {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, _) = self.session.connect(Role::Auditor)?;
+        if let Some(target) = self.delivery.to.clone() {
+            return self.deliver(&client, target).await;
+        }
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
         let Err(error) = self.follow(&client, &mut out).await else { return Ok(()) };
         if error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::BrokenPipe)
@@ -56,6 +108,22 @@ impl Feed {
             writeln!(out, "{}", crate::json::to_string(&failed)?)?;
         }
         Err(explain(error))
+    }
+
+    async fn deliver(&self, client: &Client, target: Target) -> anyhow::Result<()> {
+        // Before the sink is opened, which may take a while.
+        let asked = self.query(client).await.map_err(explain)?;
+        let sink = self.delivery.open(target, self.part, self.session.timeout).await?;
+        let Some(cursor) = sink.saved() else {
+            return self.delivery.run(client, asked, &self.kinds, sink).await;
+        };
+        let saved = client.feed_after(cursor, self.part).map_err(explain).context(SAVED_ADVICE)?;
+        eprintln!("going on from its saved place, at {}", date(saved.after.timestamp));
+        let query = Query { until: asked.until, ..saved };
+        if query.is_finished() {
+            return Ok(());
+        }
+        self.delivery.run(client, query, &self.kinds, sink).await
     }
 
     async fn query(&self, client: &Client) -> Result<Query, Error> {
@@ -75,9 +143,9 @@ impl Feed {
         let query = self.query(client).await?;
         let mut feed = client.feed(query);
         while let Some(events) = feed.next().await? {
-            for event in &events {
+            for event in events.iter().filter(|it| self.kinds.has(it)) {
                 let (ts, cursor) = (event.position.timestamp, client.feed_cursor(query, event));
-                let details = Details::of(event);
+                let details = Details::of(event, None);
                 if self.session.output.json {
                     let line = Line { details, ts, cursor };
                     crate::json::write(&mut *out, &line)?;
@@ -95,13 +163,24 @@ impl Feed {
 }
 
 #[derive(Serialize)]
-struct Line<'a> {
+pub struct Line<'a> {
     #[serde(flatten)]
     details: Details<'a>,
     #[serde(flatten, serialize_with = "ts_and_time")]
     ts: Timestamp,
     #[serde(serialize_with = "as_text")]
     cursor: Cursor,
+}
+
+impl<'a> Line<'a> {
+    pub fn new(event: &'a Event, cursor: Cursor) -> Self {
+        Self { details: Details::of(event, None), ts: event.position.timestamp, cursor }
+    }
+
+    /// With only that wallet's entries in its lists.
+    pub fn for_wallet(event: &'a Event, cursor: Cursor, wallet: &'a WalletId) -> Self {
+        Self { details: Details::of(event, Some(wallet)), ts: event.position.timestamp, cursor }
+    }
 }
 
 #[derive(Serialize)]
@@ -133,11 +212,11 @@ enum Details<'a> {
 }
 
 impl<'a> Details<'a> {
-    fn of(event: &'a Event) -> Self {
+    fn of(event: &'a Event, only: Option<&'a WalletId>) -> Self {
         match &event.kind {
             Kind::Decided { transfer, outcome, currency } => {
-                let content = Content::from(transfer).in_currency(*currency);
-                match (outcome.verdict, transfer.kind()) {
+                let content = Content::of(transfer, only.copied()).in_currency(*currency);
+                match (outcome.verdict, EventKind::of(event)) {
                     (Verdict::Declined { wallet }, _) => {
                         let reason = outcome.reason.map_or("", Reason::name);
                         Self::Decline {
@@ -148,14 +227,14 @@ impl<'a> Details<'a> {
                             declined_time: super::times::date(outcome.timestamp),
                         }
                     }
-                    (_, Some(OperationKind::Hold { .. })) => Self::Hold(content),
-                    (_, Some(OperationKind::Void { .. })) => Self::Void(content),
-                    (_, Some(OperationKind::Amend { .. })) => Self::Terms(content),
+                    (_, Some(EventKind::Hold)) => Self::Hold(content),
+                    (_, Some(EventKind::Void)) => Self::Void(content),
+                    (_, Some(EventKind::Terms)) => Self::Terms(content),
                     _ => Self::Commit(content),
                 }
             }
             Kind::Opened { terms, wallets } => Self::Open {
-                wallets,
+                wallets: only.map_or(wallets, std::slice::from_ref),
                 currency: terms.currency,
                 balance: terms.opening_balance,
                 overdraft: terms.overdraft_limit,

@@ -22,7 +22,7 @@ use super::times::{self, Moment, Start, date, period_after, read_at};
 use super::{Failed, Session, explain, progress};
 use crate::common::table;
 
-const ADVICE: &str = "After a write-off or a restore, `meridian audit --transfers` names the \
+pub const ADVICE: &str = "After a write-off or a restore, `meridian audit --transfers` names the \
     transfers that are half applied. Otherwise stop payments, keep every data folder, and report this.";
 const REPAIR: &str =
     "Each needs a correcting transfer: see the runbook's \"Half-applied transfers\".";
@@ -40,6 +40,9 @@ struct PeriodArgs {
     /// Begin each row with its cursor. JSON always has it.
     #[arg(long)]
     cursors: bool,
+    /// Print a line of JSON for each row. The last line has `end`, unless the list is incomplete.
+    #[arg(long, conflicts_with = "json")]
+    jsonl: bool,
 }
 
 impl PeriodArgs {
@@ -114,7 +117,8 @@ impl Statement {
         }
         let header =
             format!("{:30}  {:>14}  {:>16}  {:>10}  id", "time", "change", "balance", "owner");
-        let mut listing = Listing::new(&self.session, "postings", self.period.header(&header));
+        let mut listing = Listing::new(&self.session, "postings", self.period.header(&header))
+            .in_lines(self.period.jsonl);
         let row =
             |(line, reference, cursor)| self.period.row(cursor, Posting::from((line, reference)));
         let mut left_out = None;
@@ -144,7 +148,8 @@ impl Journal {
         let (client, _) = self.session.connect(Role::Auditor)?;
         let period = self.session.explain(self.period.resolve(&client).await)?;
         let header = self.period.header(&format!("{:30}  transfer", "time"));
-        let mut listing = Listing::new(&self.session, "commits", header);
+        let mut listing =
+            Listing::new(&self.session, "commits", header).in_lines(self.period.jsonl);
         let each = |commits: Vec<(Commit, Cursor)>| {
             listing.add(commits.iter().map(|(commit, cursor)| {
                 let entry = Entry { ts: commit.timestamp, content: (&commit.transfer).into() };
@@ -175,6 +180,9 @@ pub struct Audit {
     /// With --transfers, look only at what happened after this. [default: the beginning]
     #[arg(long, value_name = "CURSOR|TIME", requires = "transfers")]
     after: Option<Start>,
+    /// With --balances, print a line of JSON for each wallet. The last line has `end` and the totals.
+    #[arg(long, requires = "balances", conflicts_with = "json")]
+    jsonl: bool,
     #[command(flatten)]
     session: Session,
 }
@@ -186,7 +194,7 @@ impl Audit {
         let adds_up;
         if self.balances {
             let header = format!("{:>20}  currency  {:>16}", "wallet", "balance");
-            let mut listing = Listing::new(&self.session, "balances", header);
+            let mut listing = Listing::new(&self.session, "balances", header).in_lines(self.jsonl);
             let each = |rows: Vec<WalletBalance>| listing.add(rows.iter().map(BalanceRow::from));
             let totals = client.audit_balances(at, each).await.map(Totals::from);
             adds_up = totals.as_ref().is_ok_and(|totals| totals.adds_up);
@@ -227,10 +235,11 @@ impl Audit {
     }
 }
 
-/// Prints rows as lines under a header, or as a list in one JSON object.
+/// Prints rows as lines under a header, as a list in one JSON object, or as JSON Lines.
 pub struct Listing {
     out: BufWriter<StdoutLock<'static>>,
     json: bool,
+    json_lines: bool,
     /// The list's key in JSON.
     what: &'static str,
     header: String,
@@ -247,7 +256,11 @@ impl Listing {
             progress("{spinner} {human_pos} {msg} in {elapsed}").with_message(what)
         };
         let out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-        Self { out, json: session.output.json, what, header, rows: 0, bar }
+        Self { out, json: session.output.json, json_lines: false, what, header, rows: 0, bar }
+    }
+
+    fn in_lines(self, json_lines: bool) -> Self {
+        Self { json_lines, ..self }
     }
 
     pub fn add(&mut self, mut rows: impl Iterator<Item = impl Serialize + fmt::Display>) {
@@ -264,6 +277,10 @@ impl Listing {
 
     fn write(&mut self, row: &(impl Serialize + fmt::Display)) -> io::Result<()> {
         self.rows += 1;
+        if self.json_lines {
+            crate::json::write(&mut self.out, row)?;
+            return self.out.write_all(b"\n");
+        }
         match (self.json, self.rows) {
             (false, 1) => return writeln!(self.out, "{}\n{row}", self.header),
             (false, _) => return writeln!(self.out, "{row}"),
@@ -279,7 +296,14 @@ impl Listing {
         ending: Result<impl Serialize + fmt::Display, Error>,
     ) -> anyhow::Result<()> {
         self.bar.finish_and_clear();
-        if self.json {
+        if self.json_lines {
+            // Its fields stand apart, so that a reader of the whole file takes none of them for a row's.
+            let last = match &ending {
+                Ok(ending) => format!("{{\"end\":{}}}", crate::json::to_string(ending)?),
+                Err(error) => crate::json::to_string(&Failed::from(error))?,
+            };
+            writeln!(self.out, "{last}")?;
+        } else if self.json {
             let object = match &ending {
                 Ok(ending) => crate::json::to_string(ending)?,
                 Err(error) => crate::json::to_string(&Failed::from(error))?,

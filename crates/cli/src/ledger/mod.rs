@@ -5,6 +5,7 @@
 
 mod content;
 mod feed;
+mod finance;
 pub mod half_applied;
 mod import;
 mod json;
@@ -13,6 +14,7 @@ mod open;
 mod pay;
 mod read;
 mod reconcile;
+mod sink;
 pub mod times;
 mod wallet;
 mod write;
@@ -55,10 +57,14 @@ pub enum Command {
     Statement(list::Statement),
     /// List every confirmed transfer, on all shards, in order.
     Journal(list::Journal),
-    /// Follow every outcome and opening as it happens, in order.
+    /// Follow every outcome and opening as it happens, in order, or deliver them to Kafka or a webhook.
     Feed(feed::Feed),
     /// Add up all wallets in one snapshot, and check that money is conserved.
     Audit(list::Audit),
+    /// Write a row for each leg of a period, as CSV or Parquet.
+    Export(finance::Export),
+    /// Give a period's opening balance, debits, credits and closing balance, by currency.
+    Totals(finance::Totals),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -78,6 +84,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Journal(args) => args.run().await,
             Command::Feed(args) => args.run().await,
             Command::Audit(args) => args.run().await,
+            Command::Export(args) => args.run().await,
+            Command::Totals(args) => args.run().await,
         }
     })
 }

@@ -31,6 +31,11 @@ impl Client {
         self.0.cursors.of_feed(query.resumed(event))
     }
 
+    /// The place where this query's feed starts.
+    pub fn feed_start(&self, query: Query) -> Cursor {
+        self.0.cursors.of_feed(query)
+    }
+
     /// All that follows the cursor. That of another cluster or partition is invalid.
     pub fn feed_after(&self, cursor: Cursor, partition: Partition) -> Result<Query, Error> {
         Ok(self.0.cursors.feed_after(cursor, partition)?)

@@ -1,0 +1,121 @@
+"""`feed --to URL`, against a receiver that checks signatures with the Standard Webhooks library."""
+
+import base64
+import itertools
+import os
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from standardwebhooks import Webhook
+
+from conftest import wait_until
+
+SECRETS = ["whsec_" + base64.b64encode(os.urandom(32)).decode() for _ in range(2)]
+HANG_UP = 0
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["content-length"]))
+        for secret in SECRETS:
+            events = Webhook(secret).verify(body, dict(self.headers))["events"]
+        code = next(self.server.codes)
+        self.server.requests.append((self.path, self.headers["webhook-id"], events, code))
+        if code == HANG_UP:
+            self.close_connection = True
+            return
+        self.send_response(code)
+        self.send_header("location", "/elsewhere")
+        self.send_header("content-length", "0")
+        self.end_headers()
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def receiver(tmp_path):
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.requests, server.codes = [], itertools.repeat(204)
+        server.secrets, server.cursor = tmp_path / "secrets", tmp_path / "cursor"
+        server.secrets.write_text("\ufeff" + "\r\n".join(SECRETS) + "\r\n")
+        server.sink = (
+            *("feed", "--to", f"http://127.0.0.1:{server.server_port}/hook"),
+            *("--secret-file", server.secrets, "--cursor-file", server.cursor),
+        )
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def taken(receiver):
+    """As a receiver would have them that skips the cursors it knows."""
+    events = (event for *_, events, code in receiver.requests if code == 204 for event in events)
+    return list({it["cursor"]: it for it in events}.values())
+
+
+def wait_for_requests(receiver, count):
+    count += len(receiver.requests)
+    wait_until("requests come", lambda: len(receiver.requests) >= count)
+
+
+def test_no_event_is_missed_or_misordered_while_the_receiver_fails_and_the_sink_is_killed(
+    ledger, receiver
+):
+    receiver.codes = itertools.cycle([204, 500, 204, 204, HANG_UP, 204, 307, 204, 400, 204, 204])
+    ledger.pay(2_000)
+    with ledger.paying():
+        for requests in range(1, 8):
+            sink = ledger.start(*receiver.sink)
+            wait_for_requests(receiver, requests)
+            sink.kill()
+            sink.wait()
+    ledger.run(*receiver.sink, "--until", (until := ledger.now()))
+    assert taken(receiver) == ledger.events("--until", until)
+
+    under_id, count = {}, len(receiver.requests)
+    for path, id, events, _ in receiver.requests:
+        assert path == "/hook" and under_id.setdefault(id, events) == events
+    assert len(under_id) < count
+    ledger.run(*receiver.sink, "--until", until)
+    assert len(receiver.requests) == count
+
+
+def test_a_sink_that_starts_from_now_keeps_that_start_though_nothing_was_taken(ledger, receiver):
+    receiver.codes = itertools.repeat(503)
+    sink = *receiver.sink, "--after", "now", "--kinds", "decline"
+    first = ledger.start(*sink)
+    wait_until("it has begun", receiver.cursor.exists)
+    after = ledger.now()
+    ledger.pay(50)
+    wait_for_requests(receiver, 1)
+    first.kill()
+    first.wait()
+    receiver.codes = itertools.repeat(204)
+    ledger.run(*sink, "--until", (until := ledger.now()))
+    declines = ledger.events("--after", after, "--until", until, "--kinds", "decline")
+    assert taken(receiver) == declines and [it["kind"] for it in declines] == ["decline"] * 5
+
+
+def test_bad_input_and_a_receiver_that_is_gone_stop_it_without_moving_its_place(ledger, receiver):
+    assert "--secret-file" in ledger.run(*receiver.sink[:3], code=2)
+    assert "nanoseconds" in ledger.run(*receiver.sink, "--after", 1_800_000_000, code=1)
+    assert not receiver.cursor.exists()
+    receiver.codes = itertools.repeat(410)
+    assert "410" in ledger.run(*receiver.sink, code=1)
+    saved = receiver.cursor.read_text()
+    for damaged in "", saved[:-2], saved[:-2] + "01"[saved[-2] == "0"]:
+        receiver.cursor.write_text(damaged)
+        assert "cursor" in ledger.run(*receiver.sink, code=1)
+    receiver.secrets.write_text("hunter2")
+    assert "base64" in ledger.run(*receiver.sink, code=1)
+    assert len(receiver.requests) == 1
+
+    receiver.secrets.write_text("\n".join(SECRETS))
+    receiver.cursor.write_text(saved)
+    receiver.codes = itertools.repeat(204)
+    ledger.run(*receiver.sink, "--until", (until := ledger.now()))
+    assert taken(receiver) == ledger.events("--until", until)

@@ -1,0 +1,214 @@
+//! `feed --to`: one thread reads the feed and writes its events as JSON, while another delivers them.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use meridian_client::{Client, Cursor, Error};
+use meridian_model::WalletId;
+use meridian_model::feed::{Event, Kind, Partition, Query};
+use meridian_sinks::{Kafka, KafkaOptions, Record, Sink, Webhook, WebhookOptions};
+use tokio::sync::mpsc;
+
+use super::explain;
+use super::feed::{Kinds, Line};
+use crate::common::Usage;
+
+/// Pages of events that wait for the sink. One delivery takes them all.
+const PAGES_WAITING: usize = 256;
+/// An idle feed saves its place this often, so that a restart has little to read again.
+const IDLE_SAVE_GAP: Duration = Duration::from_secs(10);
+const OUTAGE_GAP: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Delivery")]
+pub struct Delivery {
+    /// Deliver the events to kafka://HOST:PORT/TOPIC, or to a webhook's URL, in place of printing them.
+    ///
+    /// It saves its place, and goes on from there when it is run again. --after counts only the first time.
+    #[arg(long, value_name = "URL")]
+    pub to: Option<Target>,
+    /// Kafka: write a record for each event, with its owner as the key, or one for each of its wallets. [default: event]
+    #[arg(long, value_enum, requires = "to")]
+    by: Option<By>,
+    /// Kafka: the name under which the place is saved. A new one starts afresh. [default: feed]
+    #[arg(long, requires = "to")]
+    name: Option<String>,
+    /// Kafka: more settings for librdkafka, each as NAME=VALUE on a line.
+    #[arg(long, value_name = "FILE", requires = "to")]
+    kafka_config: Option<PathBuf>,
+    /// Webhook: the secret that signs each request, in base64.
+    #[arg(long, value_name = "FILE", requires = "to")]
+    secret_file: Option<PathBuf>,
+    /// Webhook: where the place is saved.
+    #[arg(long, value_name = "FILE", requires = "to")]
+    cursor_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum By {
+    Event,
+    Wallet,
+}
+
+#[derive(Clone)]
+pub enum Target {
+    Kafka { brokers: String, topic: String },
+    Webhook(String),
+}
+
+impl std::str::FromStr for Target {
+    type Err = &'static str;
+    fn from_str(url: &str) -> Result<Self, Self::Err> {
+        let is_in_topic = |it: char| it.is_ascii_alphanumeric() || "._-".contains(it);
+        let (scheme, rest) = url.split_once("://").unwrap_or_default();
+        match (&*scheme.to_ascii_lowercase(), rest.split_once('/').unwrap_or_default()) {
+            ("http" | "https", _) => Ok(Self::Webhook(url.into())),
+            ("kafka", (brokers, topic))
+                if !brokers.is_empty() && !topic.is_empty() && topic.chars().all(is_in_topic) =>
+            {
+                Ok(Self::Kafka { brokers: brokers.into(), topic: topic.into() })
+            }
+            _ => {
+                Err("write kafka://HOST:PORT/TOPIC, or a URL that begins with https:// or http://")
+            }
+        }
+    }
+}
+
+/// The records of some events, and the place after those.
+type Page = (Vec<Record>, Cursor);
+
+impl Delivery {
+    pub async fn open(
+        &self,
+        target: Target,
+        part: Partition,
+        timeout: Duration,
+    ) -> Result<Box<dyn Sink>> {
+        let misuse = |why: &str| Err(Usage(why.into()).into());
+        let is_for_kafka = self.by.is_some() || self.name.is_some() || self.kafka_config.is_some();
+        let opening = match (target, self.secret_file.clone(), self.cursor_file.clone()) {
+            (Target::Kafka { .. }, ..) if self.by == Some(By::Wallet) && part.count() > 1 => {
+                return misuse(
+                    "a wallet's credits come in every part, so --by wallet keeps their order only without --part",
+                );
+            }
+            (Target::Kafka { brokers, topic }, None, None) => {
+                let (name, settings) =
+                    (self.name.clone().unwrap_or("feed".into()), self.kafka_config.clone());
+                let options = KafkaOptions { brokers, topic, name, part, settings, timeout };
+                tokio::task::spawn_blocking(move || {
+                    Ok(Box::new(Kafka::open(&options)?) as Box<dyn Sink>)
+                })
+            }
+            (Target::Kafka { .. }, ..) => {
+                return misuse("--secret-file and --cursor-file are for a webhook");
+            }
+            (Target::Webhook(_), ..) if is_for_kafka => {
+                return misuse("--by, --name and --kafka-config are for Kafka");
+            }
+            (Target::Webhook(url), Some(secrets), Some(cursor_file)) => {
+                let options = WebhookOptions { url, secrets, cursor_file, timeout };
+                tokio::task::spawn_blocking(move || {
+                    Ok(Box::new(Webhook::open(options)?) as Box<dyn Sink>)
+                })
+            }
+            (Target::Webhook(_), ..) => {
+                return misuse(
+                    "a webhook needs --secret-file, to sign its requests, and --cursor-file, to go on after a crash",
+                );
+            }
+        };
+        opening.await?
+    }
+
+    /// Returns once all of the query is delivered, or either side has failed for good.
+    pub async fn run(
+        &self,
+        client: &Client,
+        query: Query,
+        kinds: &Kinds,
+        sink: Box<dyn Sink>,
+    ) -> Result<()> {
+        let (pages, waiting) = mpsc::channel(PAGES_WAITING);
+        let start = sink.saved().is_none().then(|| client.feed_start(query));
+        let mut delivering = tokio::task::spawn_blocking(move || deliver(sink, start, waiting));
+        let read = tokio::select! {
+            read = self.read(client, query, kinds, pages) => read,
+            failed = &mut delivering => return failed?,
+        };
+        delivering.await?.and(read)
+    }
+
+    async fn read(
+        &self,
+        client: &Client,
+        query: Query,
+        kinds: &Kinds,
+        pages: mpsc::Sender<Page>,
+    ) -> Result<()> {
+        let (mut feed, mut sent_at) = (client.feed(query), None::<Instant>);
+        loop {
+            let events = match feed.next().await {
+                Ok(Some(events)) => events,
+                Ok(None) => return Ok(()),
+                Err(error @ Error::Refused(_)) => {
+                    tracing::warn!(%error, "the ledger does not answer, and is asked again");
+                    tokio::time::sleep(OUTAGE_GAP).await;
+                    continue;
+                }
+                Err(error) => return Err(explain(error)),
+            };
+            let mut records = Vec::with_capacity(events.len());
+            for event in events.iter().filter(|it| it.kind != Kind::Complete && kinds.has(it)) {
+                self.add_records(event, client.feed_cursor(query, event), &mut records)?;
+            }
+            let last = events.last().context("a page has an event")?;
+            let is_due = sent_at.is_none_or(|at| at.elapsed() > IDLE_SAVE_GAP);
+            if !records.is_empty() || is_due || query.resumed(last).is_finished() {
+                // If the sink has failed, it says why.
+                let _ = pages.send((records, client.feed_cursor(query, last))).await;
+                sent_at = Some(Instant::now());
+            }
+        }
+    }
+
+    fn add_records(&self, event: &Event, cursor: Cursor, records: &mut Vec<Record>) -> Result<()> {
+        let mut add = |key, line: Line| {
+            let mut json = Vec::with_capacity(256);
+            crate::json::write(&mut json, &line)?;
+            records.push(Record { key, json, cursor });
+            anyhow::Ok(())
+        };
+        let mut add_for = |wallet: &WalletId| add(*wallet, Line::for_wallet(event, cursor, wallet));
+        match (&event.kind, self.by) {
+            (Kind::Decided { transfer, .. }, Some(By::Wallet)) => {
+                let owner = &transfer.identity.owner;
+                let has_no_leg = transfer.legs.iter().all(|leg| leg.wallet != *owner);
+                let wallets = transfer.legs.iter().map(|leg| &leg.wallet);
+                wallets.chain(has_no_leg.then_some(owner)).try_for_each(add_for)
+            }
+            (Kind::Opened { wallets, .. }, Some(By::Wallet)) => {
+                wallets.iter().try_for_each(&mut add_for)
+            }
+            _ => add(event.position.identity.owner, Line::new(event, cursor)),
+        }
+    }
+}
+
+/// A new sink saves its `start` first, or a restart would take `--after now` anew, and leave a gap.
+/// It does so only once a node has accepted that start.
+fn deliver(
+    mut sink: Box<dyn Sink>,
+    mut start: Option<Cursor>,
+    mut waiting: mpsc::Receiver<Page>,
+) -> Result<()> {
+    let mut pages = Vec::new();
+    while waiting.blocking_recv_many(&mut pages, PAGES_WAITING) > 0 {
+        start.take().map_or(Ok(()), |start| sink.deliver(&[], start))?;
+        let reached = pages[pages.len() - 1].1;
+        sink.deliver(&Vec::from_iter(pages.drain(..).flat_map(|page| page.0)), reached)?;
+    }
+    Ok(())
+}
