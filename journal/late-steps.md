@@ -14,6 +14,7 @@ Seed 13177 of the masters' world misordered, and 20,000 fresh seeds had ten more
 A master that was blind widens its cover to hold the step both ways, once it hears of it. [`late.pml`](../models/late.pml) has the rules, and showed that a master which forgets its blindness must still remember how far the offsets are apart.
 
 Seed 40260 then showed an older race. Of two like offsets the one further from zero allows for the other, so the nearer master narrowed its cover at once, whether or not that one had widened its own. It now waits to be told.
+In seed 1000053302 a master took its region's time just as a step reached them, and left out their doubts because their offset differed. It now takes those with the time.
 Seed 1000020210 showed that a master must allow for the others' steps also while its own source is lost.
 
 Reading the code for this found one more misorder, which no seed could draw. A region that had been without its sources for minutes went on with its own clocks, cut off, and took a step of 100 ms for drift. It now waits until it hears the others.
@@ -52,4 +53,4 @@ Release 0.4.0 survived none of these runs. It promised order only for steps with
 | 23834 | Two masters followed their own clocks and two a far region, and a quorum was three. The first draft of the lags brought this out. | A clock is preferred to a far region only if a quorum will follow it. |
 
 **Checked by** fresh seeds of the masters' world. Those from 1,000,000,000 on draw only steps that one region sees first, beside outages of all kinds.
-After the last change, 8,000 ordinary ones, 1,000 of those and 3,000 with trusted disks all passed.
+Before the last fix, 8,000 ordinary ones and 3,000 with trusted disks passed, and one of 4,000 of those failed. Only a few hundred have followed it.

@@ -246,7 +246,10 @@ impl Master {
             } else {
                 offset
             };
-            let followed = ours.reports.iter().filter(|it| it.witness.is_some());
+            let followed = ours
+                .reports
+                .iter()
+                .filter(|it| it.witness.is_some() && (it.status.offset - offset).abs() <= NEAR);
             let proposal = self.follow(source.shifted(offset), offset, now).after(followed, NEAR);
             return Some((proposal, is_expected));
         }

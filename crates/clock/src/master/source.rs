@@ -210,7 +210,7 @@ impl Doubts {
         Self { spread: (error, error), blindness: error, lags: Lags::default() }
     }
 
-    /// Adds the doubts of those among `followed` whose offsets are at most `near` from `offset`.
+    /// Adds the doubts of those whose time it takes. An offset that is not `near` ours is of a source at another step.
     pub fn after<'a>(
         self,
         offset: Span,
@@ -218,13 +218,16 @@ impl Doubts {
         near: Span,
     ) -> Self {
         let followed = followed.into_iter().map(|it| (it, it.status.offset - offset));
-        followed.filter(|it| it.1.abs() <= near).fold(self, |all, (it, by)| Self {
-            spread: (
-                all.spread.0.max(self.spread.0 + it.spread.0 - by),
-                all.spread.1.max(self.spread.1 + it.spread.1 + by),
-            ),
-            blindness: all.blindness.max(self.blindness + it.blindness.unwrap_or_default()),
-            lags: all.lags.merged(it.lags),
-        })
+        followed.map(|(it, by)| (it, if by.abs() <= near { by } else { Span::ZERO })).fold(
+            self,
+            |all, (it, by)| Self {
+                spread: (
+                    all.spread.0.max(self.spread.0 + it.spread.0 - by),
+                    all.spread.1.max(self.spread.1 + it.spread.1 + by),
+                ),
+                blindness: all.blindness.max(self.blindness + it.blindness.unwrap_or_default()),
+                lags: all.lags.merged(it.lags),
+            },
+        )
     }
 }
