@@ -14,6 +14,8 @@ import type { Snapshot } from "./values.js";
 
 /** An item weighs about one for each wallet. This keeps a batch well within a node's limits. */
 const BATCH_WEIGHT = 4096;
+/** How long tries gather for a node that has too many calls. */
+const BUSY_LINGER_MS = 200;
 const MILLIS_MAX = 2 ** 32 - 1;
 
 export type Item = CheckedWrite | { type: "read"; weight: number; wallets: bigint[]; at: WireReadAt };
@@ -36,7 +38,9 @@ export class Batches {
     let queue = this.#queues.get(node);
     if (!queue) {
       this.#queues.set(node, (queue = { entries: [], weight: 0 }));
-      setImmediate(() => this.#flush(node));
+      const flush = (): unknown => this.#queues.get(node) === queue && this.#flush(node);
+      if (node.room.isBusy) setTimeout(flush, BUSY_LINGER_MS);
+      else setImmediate(flush);
     }
     queue.entries.push({ item, attempt });
     if ((queue.weight += item.weight) >= BATCH_WEIGHT) this.#flush(node);

@@ -22,6 +22,8 @@ export interface Miss {
   retryAfterMs?: number;
   /** What has no room is only the caller's share of that node. */
   isOverLimit?: boolean;
+  /** Set if the node is sent more than it can do. */
+  excess?: "busy" | "lasting";
 }
 
 export function late(address: string, shunMs = 0): Miss {
@@ -55,12 +57,13 @@ export function said(address: string, word: Failure | undefined): Miss {
       return { message, noEffect: true, permanent };
     }
     case "refused": {
-      const { reason, retryAfterNanos, limit } = word.class.value;
+      const { reason, retryAfterNanos, limit, cause } = word.class.value;
       const [shunMs, retryAfterMs] = [
         CLOCK_REFUSALS.includes(reason) ? SHUN_MS : 0,
         Number(retryAfterNanos) / 1e6,
       ];
-      return { message, noEffect: true, shunMs, retryAfterMs, isOverLimit: limit !== "" };
+      const excess = cause === "busy" || cause === "lasting" ? cause : undefined;
+      return { message, noEffect: true, shunMs, retryAfterMs, isOverLimit: limit !== "", excess };
     }
     case "halfApplied":
       return { message, permanent: new HalfApplied(why) };

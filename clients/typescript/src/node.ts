@@ -8,6 +8,7 @@ import type { Cluster } from "./cluster.js";
 import { RoutesReplySchema, RoutesRequestSchema } from "./gen/meridian/v1/ledger_pb.js";
 import { type Call, Link, type Listener, type Peer } from "./link.js";
 import { broken, late, type Miss, SHUN_SILENT_MS, unsent } from "./miss.js";
+import { Room } from "./room.js";
 
 /** How long a node may leave a probe or a new connection unanswered. */
 export const SILENCE_MS = 300;
@@ -19,6 +20,7 @@ const ROUND_TRIP_MS_MAX = 500;
 
 /** It connects when it is first needed. */
 export class Node implements Peer {
+  readonly room = new Room();
   region: number | undefined;
   #link: Link | undefined;
   /** Links that have been replaced, but may still carry long reads. */
@@ -149,6 +151,8 @@ export class Node implements Peer {
     while (this.#watched.size > 0) {
       await sleep(PROBE_GAP_MS, undefined, { ref: false });
       const [now, limitMs, link] = [performance.now(), SILENCE_MS + 2 * this.#roundTripMs, this.#link];
+      // An overloaded node is slow, and probes would only add to its load.
+      if (this.room.isBusy || this.room.isFull) continue;
       const isQuiet = this.#watched.size > 0 && now - this.#heardAt > PROBE_GAP_MS;
       if (!isQuiet && now - this.cluster.routesAskedAt < ROUTES_GAP_MS) continue;
       if (!(await this.askRoutes(limitMs))) continue;

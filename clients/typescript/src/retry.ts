@@ -12,6 +12,8 @@ const BACKOFF_FIRST_MS = 10;
 const BACKOFF_MS_MAX = 320;
 const RETRIES_MAX = 4096;
 const TRICKLE_MS = 5;
+/** The part of its time for which a request waits for room. */
+const ROOM_SHARE = 1 / 5;
 
 /** Limits wasted retries to a tenth of the successes, so that overload cannot feed on itself. */
 export class Budget {
@@ -50,6 +52,11 @@ export class Tries {
     readonly isSlow = false,
   ) {}
 
+  /** It would end so. A late answer is better than that, so it is never held back. */
+  get isUnknown(): boolean {
+    return this.writes && this.isInDoubt;
+  }
+
   get isRejected(): boolean {
     return this.last?.permanent !== undefined;
   }
@@ -77,7 +84,7 @@ export class Tries {
   /** Even "invalid" does not settle an earlier try, which a paused node may still hold. */
   error(): MeridianError {
     const [permanent, why] = [this.last?.permanent, this.last?.message ?? "no answer came in time"];
-    if (this.writes && this.isInDoubt && !(permanent instanceof HalfApplied)) {
+    if (this.isUnknown && !(permanent instanceof HalfApplied)) {
       return new Unknown(`it may have taken effect, so send the same request again: ${why}`);
     }
     return permanent ?? new Refused(why);
@@ -120,6 +127,8 @@ export class Request<T> {
       return this.#giveUp();
     }
     const node = this.cluster.pick(this.tries);
+    const refusal = node.room.take();
+    if (refusal && !this.tries.isUnknown) return this.#moveOn(node, refusal);
     if (node.isReached) return this.#sendTo(node);
     this.#wait(Infinity);
     void node.reach(this.tries.grown(SILENCE_MS), false).then((miss) => {
@@ -157,9 +166,17 @@ export class Request<T> {
     const waitMs = this.tries.failed(node, miss);
     [this.#current, this.#isPaid] = [undefined, waitMs > 0];
     // A rejection ends the sending, or a newer copy would always be in doubt. The open ones may yet end.
-    if (!this.tries.isRejected) this.#wait(waitMs);
+    if (!this.tries.isRejected) this.#backOff(waitMs);
     else if (this.#open > 0 && this.tries.writes) this.#wait(this.tries.grown(PATIENCE_MS));
     else this.#giveUp();
+  }
+
+  /** A backlog that waited out its deadlines would keep the node overloaded long after the surge. */
+  #backOff(ms: number): void {
+    const roomEnds = this.deadline - this.cluster.timeoutMs * (1 - ROOM_SHARE);
+    const mayShed = this.tries.last?.excess && this.#open === 0 && !this.tries.isUnknown;
+    if (mayShed && performance.now() + ms > roomEnds) this.#giveUp();
+    else this.#wait(ms);
   }
 
   #wait(ms: number): void {
@@ -175,7 +192,7 @@ export class Request<T> {
     if (this.tries.isRejected) this.#giveUp();
     else if (this.#current) this.#moveOn(this.#current.node, late(this.#current.node.address));
     else if (this.#isPaid && !this.cluster.isClosed && !this.cluster.budget.spend())
-      this.#wait(this.tries.backoffMs());
+      this.#backOff(this.tries.backoffMs());
     else this.start();
   }
 
@@ -198,10 +215,12 @@ class Attempt<T> implements Try<T> {
   ) {}
 
   answer(value: T): void {
+    this.node.room.answered();
     this.request.answered(value);
   }
 
   miss(miss: Miss): void {
+    this.node.room.missed(miss);
     this.request.missed(this, miss);
   }
 }
