@@ -52,6 +52,7 @@ def test_every_route_takes_and_gives_what_the_description_says(ledger):
     call("/v1/balances/settled", 200, query="?wallets=1")
     call("/v1/wallets/{wallet}/draws", 200, query=f"?by.timestamp={at}&by.owner=1&by.id=1")
     call("/v1/lost-records", 200, {"group": 0, "timestamp": at})
+    call("/v1/dev/advance", 400, {"nanos": "1"})
     call("/v1/audit", 200, query="?every_balance=true")
     call("/v1/routes", 200, query="?members_from_epoch=0")
     call("/v1/feed", 400, query="?after_cursor=x")

@@ -3,6 +3,8 @@
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -10,6 +12,7 @@ use clap::error::{ContextKind, ContextValue, ErrorKind};
 use meridian_client::Credentials;
 use meridian_cluster::{Address, ClusterFile, HOST_FILE_NAME, HostFile, TOKEN_VARIABLE};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::MakeWriterExt;
 
 /// Where a real host keeps its host file, state and data, unless it is told otherwise.
 pub const HOST_FOLDER: &str = "/var/lib/meridian";
@@ -180,17 +183,24 @@ pub fn become_a_daemon() -> anyhow::Result<()> {
     Ok(())
 }
 
+static IS_LOGGING: AtomicBool = AtomicBool::new(true);
+
+pub fn stop_logging() {
+    IS_LOGGING.store(false, Relaxed);
+}
+
 /// Logs go to stderr. `MERIDIAN_LOG` filters them, and `MERIDIAN_LOG_FORMAT=json` makes each line
 /// a JSON object.
-pub fn start_logging() {
+pub fn start_logging(is_quiet: bool) {
     let filter = |wanted: &str| EnvFilter::try_new(format!("{QUIET_LIBRARIES},{wanted}")).ok();
     let filter = std::env::var("MERIDIAN_LOG")
         .ok()
         .and_then(|wanted| filter(&wanted))
-        .or_else(|| filter("warn,meridian=info"))
+        .or_else(|| filter(if is_quiet { "error" } else { "warn,meridian=info" }))
         .expect("the default is a filter");
-    let logger =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| meridian_node::LogOutput);
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer((|| meridian_node::LogOutput).with_filter(|_| IS_LOGGING.load(Relaxed)));
     // A full disk must not turn a lost log line into a panic.
     let logger = logger.log_internal_errors(false);
     if std::env::var("MERIDIAN_LOG_FORMAT").is_ok_and(|format| format == "json") {

@@ -38,6 +38,8 @@ enum Command {
     Chaos(drill::ChaosArgs),
     /// Start or restart a whole cluster on this host, a process for each part.
     Up(local::UpArgs),
+    /// Run a ledger for tests in this one process, or move its clock forward.
+    Dev(operate::dev::Args),
     /// Stop a cluster on this host. Its data stays.
     Down(local::DownArgs),
     /// Write a cluster file and keys for real hosts.
@@ -117,6 +119,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Demo(args) => drill::demo(args),
         Command::Chaos(args) => drill::chaos(args),
         Command::Up(args) => local::up(args),
+        Command::Dev(args) => operate::dev::run(args),
         Command::Down(args) => local::down(args),
         Command::Init(args) => init::run(args),
         Command::Status(args) => status::run(args),
@@ -162,7 +165,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 fn main() -> ExitCode {
     meridian_heap::keep_freed_memory();
     let cli = Cli::try_parse().unwrap_or_else(|error| common::with_cluster_tip(error).exit());
-    common::start_logging();
+    common::start_logging(matches!(cli.command, Command::Dev(_)));
     match run(cli.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

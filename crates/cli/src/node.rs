@@ -55,18 +55,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return meridian_node::take_file(&cluster, &name);
     }
     let cluster = meridian_node::caught_up(&cluster, &name)?;
-    // In every build, a broken promise stops the process and not just one of its threads.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        LogOutput::drain();
-        report(panic);
-        std::process::abort();
-    }));
+    abort_on_panic();
     let options = Options {
         insecure: args.insecure,
         ignores_mark: args.ignore_mark,
         direct_peers: args.direct_peers,
         filter_bytes: u64::from(args.filter_mib) << 20,
+        skip: None,
     };
     let key = KeyArg { key_file: args.archive_key_file }.read()?;
     let locate = |url: Option<String>| {
@@ -85,4 +80,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Err(error) = meridian_node::run(cluster, &name, options, archive, backup);
     LogOutput::drain();
     Err(error)
+}
+
+/// In every build, a broken promise stops the process and not just one of its threads.
+pub fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        LogOutput::drain();
+        report(panic);
+        std::process::abort();
+    }));
 }

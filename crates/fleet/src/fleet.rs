@@ -273,7 +273,7 @@ impl Fleet {
         Ok(())
     }
 
-    fn remove_marks(&self, is_meant: impl Fn(&str) -> bool) {
+    pub fn remove_marks(&self, is_meant: impl Fn(&str) -> bool) {
         for (id, node) in (0..).zip(&self.cluster.nodes).filter(|(_, node)| is_meant(&node.name)) {
             let _ = std::fs::remove_file(self.cluster.mark_path(id));
             let _ = std::fs::remove_file(self.cluster.tokens_path(id));

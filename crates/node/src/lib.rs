@@ -84,6 +84,8 @@ pub struct Options {
     pub direct_peers: usize,
     /// The most memory for the books' filters of transfer ids.
     pub filter_bytes: u64,
+    /// Set only in a ledger for tests, whose nodes share it. They start sooner, and callers may move their time.
+    pub skip: Option<&'static meridian_timekeeper::Skip>,
 }
 
 /// What the services see of a running node.

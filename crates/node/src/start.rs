@@ -87,6 +87,9 @@ pub fn run(
     record_any_restore(store.clone());
     let time = NodeTime::start(&cluster, name, &folder, options.insecure)?;
     let clock = time.clock().clone();
+    if let Some(skip) = options.skip {
+        clock.follow_skip(skip);
+    }
     let past = PastFile::new(&folder, &cluster.id);
     let generation = generation::at_start();
     (store.restore_record().note_start(generation))
@@ -174,7 +177,10 @@ pub fn run(
     std::thread::Builder::new().name("keys".into()).spawn(move || follower.follow_keys())?;
     tokio::spawn(spread::ask_at_random(node.clone()));
     tokio::spawn(spread::ask_the_suspect(node.clone()));
-    leave::on_sigterm(node.clone())?;
+    // A ledger for tests has nobody to hand over to, and its command ends the process.
+    if options.skip.is_none() {
+        leave::on_sigterm(node.clone())?;
+    }
     node.follow_cluster_file()
 }
 
@@ -236,6 +242,7 @@ fn start_lanes(
                 heal_after: (settings.heal_after_s > 0)
                     .then(|| meridian_time::Span::from_secs(settings.heal_after_s.into())),
                 trusts_disks: settings.trust_disks && !node.has_moved,
+                is_for_tests: node.options.skip.is_some(),
                 ..limits
             },
             seed: meridian_timekeeper::random(),

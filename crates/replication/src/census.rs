@@ -15,8 +15,8 @@ use std::ops::Range;
 
 use meridian_links::Peers;
 use meridian_model::{Endpoint, GroupId, NodeId, NodeInfo};
+use meridian_protocol::Turn;
 use meridian_protocol::wire::Message;
-use meridian_protocol::{Turn, timing};
 use meridian_time::Monotonic;
 
 use super::Replication;
@@ -132,7 +132,7 @@ impl Replication {
         for peer in Vec::from_iter(differing.map(|it| it.0).filter(|it| is_asked(it.node))) {
             let ask_at = self.census.ask_at.entry(peer).or_default();
             if turn.now >= *ask_at {
-                *ask_at = turn.now + timing::LIVENESS_CHECK * rounds as i64;
+                *ask_at = turn.now + turn.config.limits.census_gap() * rounds as i64;
                 peers.tell_spare(turn, peer, &Message::Census);
             }
         }

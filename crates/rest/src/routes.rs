@@ -41,6 +41,7 @@ const TABLE: &[(&str, &str, &str, &str)] = &[
     ("GET", "/v1/feed", "Ledger/Feed", "Follow every event"),
     ("POST", "/v1/lost-records", "Ledger/LostRecords", "List what a backup keeps of write-offs"),
     ("GET", "/v1/routes", "Ledger/Routes", "Find the nodes and the leaders"),
+    ("POST", "/v1/dev/advance", "Admin/AdvanceClock", "Move the clock of a ledger for tests"),
     ("GET", "/v1/status", "Admin/Status", "Get this node's state"),
 ];
 

@@ -21,7 +21,7 @@ mod ptp;
 mod reference;
 pub mod shared_memory;
 
-pub use clock::{Clock, ClockOptions, Reading, Reminding, TimeSource};
+pub use clock::{Clock, ClockOptions, Reading, Reminding, Skip, TimeSource};
 pub use control::{FaultPort, FaultTarget, send_fault};
 pub use keys::ServerKeys;
 pub use master::{MasterFiles, MasterOptions, MasterServer, Upstream};

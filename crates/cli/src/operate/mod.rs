@@ -2,6 +2,7 @@
 
 pub mod cert;
 pub mod changes;
+pub mod dev;
 mod disks;
 pub mod drill;
 mod guards;

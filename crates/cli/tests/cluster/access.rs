@@ -77,7 +77,7 @@ fn role_needed(path: &str) -> Role {
         "Transfer" => Role::Payer,
         "OpenWallets" => Role::Registrar,
         "Release" | "WriteOff" | "Resume" | "CutLinks" | "OfferClusterFile" => Role::Operator,
-        "SickenDisk" | "VoteOnChange" | "Invite" => Role::Operator,
+        "SickenDisk" | "VoteOnChange" | "Invite" | "AdvanceClock" => Role::Operator,
         method => panic!("say which role may call {method}"),
     }
 }

@@ -301,6 +301,14 @@ impl Client {
         reply.await.map(drop)
     }
 
+    /// Moves the time of `meridian dev` forward. It is never retried, since each try counts.
+    pub async fn advance_clock(&self, by: meridian_time::Span) -> Result<(), Error> {
+        let reply = self.call_once(0, Effect::Writes, |mut to| async move {
+            to.admin.advance_clock(pb::AdvanceClockRequest { nanos: by.as_nanos() }).await
+        });
+        reply.await.map(drop)
+    }
+
     /// Injects a fault into the disk of `node`. An empty request ends it.
     pub async fn sicken_disk(
         &self,

@@ -364,6 +364,22 @@ impl pb::admin_server::Admin for Admin {
         Ok(Response::new(pb::JoinReply { sealed }))
     }
 
+    async fn advance_clock(
+        &self,
+        call: Request<pb::AdvanceClockRequest>,
+    ) -> Result<Response<pb::AdvanceClockReply>, Status> {
+        require(&call, Role::Operator)?;
+        let only_dev = meridian_api::Malformed("only the clock of `meridian dev` can be moved");
+        let skip = self.0.options.skip.ok_or(only_dev)?;
+        if !skip.add(meridian_time::Span::from_nanos(call.get_ref().nanos)) {
+            return Err(meridian_api::Malformed(
+                "the clock moves only forward, and at most 100 years in all",
+            )
+            .into());
+        }
+        Ok(Response::new(pb::AdvanceClockReply {}))
+    }
+
     async fn sicken_disk(
         &self,
         call: Request<pb::SickenDiskRequest>,

@@ -57,6 +57,7 @@ impl Rules {
             }
             "Invite" => Self { role: Role::Operator, ..WRITES },
             "Join" => Self { is_for_joiners: true, ..WRITES },
+            "AdvanceClock" => COMMAND,
             "OfferClusterFile" => Self { is_for_nodes: true, ..COMMAND },
             "GetClusterFile" | "Status" | "Routes" => Self { is_for_nodes: true, ..PLAIN },
             _ => PLAIN,

@@ -157,6 +157,8 @@ pub struct Limits {
     pub heal_after: Option<Span>,
     /// The operator has said that no disk is ever put back, which stands for a release after every start.
     pub trusts_disks: bool,
+    /// Only `meridian dev` sets it. Such a ledger is never started twice, and its clocks leap on purpose.
+    pub is_for_tests: bool,
 }
 
 // Whatever reads the three tokens send, a lane has a quarter of its places left for transfers.
@@ -164,6 +166,15 @@ const _: () =
     assert!(meridian_model::limits::LIMITED_REQUESTS <= crate::sizes::REQUESTS_MAX / 4 * 3);
 
 impl Limits {
+    /// The first question of a start is often sent before the peer listens.
+    pub fn census_gap(&self) -> Span {
+        if self.is_for_tests { crate::timing::TICK } else { crate::timing::LIVENESS_CHECK }
+    }
+
+    pub fn newer_file_wait(&self) -> Span {
+        if self.is_for_tests { Span::ZERO } else { crate::timing::NEWER_FILE }
+    }
+
     pub fn silence_before_drop(&self) -> Span {
         self.heal_after.map_or(self.drop_after, |it| it.min(self.drop_after))
     }
@@ -180,6 +191,7 @@ impl Default for Limits {
             drop_after: Span::from_secs(20),
             heal_after: Some(Span::from_secs(300)),
             trusts_disks: false,
+            is_for_tests: false,
         }
     }
 }

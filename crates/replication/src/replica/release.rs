@@ -9,7 +9,6 @@
 //! unheard. A replica that had not caught up before its start is not covered, since its disk may have been emptied.
 
 use meridian_protocol::ports::{CommandResult, Release};
-use meridian_protocol::timing;
 
 use super::{Disk, Replica};
 use crate::{Context, View};
@@ -29,7 +28,7 @@ impl Replica {
     pub(super) fn rejoin_if_disk_is_trusted(&mut self, lane: &mut Context) {
         if lane.turn.config.limits.trusts_disks
             && matches!(self.state.disk(), Disk::Proved | Disk::Trusted { .. })
-            && lane.turn.now - self.started_at >= timing::NEWER_FILE
+            && lane.turn.now - self.started_at >= lane.turn.config.limits.newer_file_wait()
             && self.has_heard_most_voters(lane.view())
             && !self.known_members().has_removed(self.id)
             && !lane.replication.may_lack_the_newest_file(lane.turn)

@@ -13,7 +13,6 @@ use std::collections::BTreeSet;
 
 use meridian_model::{GroupPlacement, NodeId};
 use meridian_protocol::ports::Safeguard;
-use meridian_protocol::timing;
 use meridian_protocol::wire::ReplicaId;
 use meridian_time::{Monotonic, Span};
 
@@ -145,7 +144,7 @@ impl Replica {
     /// Any one node that the group may be on can be a write-off's only survivor, so each must answer. If it is frozen it
     /// does not. If it has since lost its copy, only the cluster file tells of the write-off.
     pub(super) fn has_ruled_out_a_write_off(&self, lane: View) -> bool {
-        lane.turn.now - self.started_at >= timing::NEWER_FILE
+        lane.turn.now - self.started_at >= lane.turn.config.limits.newer_file_wait()
             && self.unsearched(lane).is_empty()
             && !lane.replication.may_lack_the_newest_file(lane.turn)
             && lane.replication.uncounted(lane.turn, self.group).next().is_none()
@@ -153,7 +152,11 @@ impl Replica {
 
     /// Where all may be old, each must have been up for this long, in which a node with a newer file offers it.
     pub(super) fn time_for_a_newer_file(&self, lane: View) -> Span {
-        if self.may_all_be_old(lane) { timing::NEWER_FILE } else { Span::ZERO }
+        if self.may_all_be_old(lane) {
+            lane.turn.config.limits.newer_file_wait()
+        } else {
+            Span::ZERO
+        }
     }
 
     /// A group can evade one round: we ask one node before it arrives or is refilled, and another after it

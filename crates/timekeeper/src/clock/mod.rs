@@ -4,6 +4,7 @@
 //! drift rate and are finally refused, but they stay true.
 
 mod latch;
+mod skip;
 mod sync;
 
 use std::io;
@@ -23,6 +24,7 @@ use crate::os::socket::StampedSocket;
 use crate::os::worker::Worker;
 use crate::os::{self, freeze, precise};
 use latch::{Latch, View};
+pub use skip::Skip;
 
 /// A master, or a master's source.
 #[derive(Clone, Debug, PartialEq)]
@@ -76,6 +78,7 @@ struct Shared {
     latch: Latch,
     state: Mutex<State>,
     reminding: OnceLock<Weak<dyn Reminding>>,
+    skip: OnceLock<&'static Skip>,
 }
 
 struct State {
@@ -145,6 +148,7 @@ impl Clock {
             latch: Latch::default(),
             state: Mutex::new(state),
             reminding: OnceLock::new(),
+            skip: OnceLock::new(),
         });
 
         let theirs = shared.clone();
@@ -177,7 +181,14 @@ impl Clock {
         let reading = agreed.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
         let (cover, offset) =
             (reading.ok().map(|it| it.cover), reading.map_or(Span::ZERO, |it| it.offset));
-        Reading { counter, interval: reading.map(|it| it.interval), cover, offset, checked_at }
+        let reading =
+            Reading { counter, interval: reading.map(|it| it.interval), cover, offset, checked_at };
+        self.shared.skip.get().map_or(reading, |skip| skip.apply(reading))
+    }
+
+    /// For a ledger for tests. It must come before the first reading is used.
+    pub fn follow_skip(&self, skip: &'static Skip) {
+        let _ = self.shared.skip.set(skip);
     }
 
     /// See [`Client::hurry`].
