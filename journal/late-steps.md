@@ -53,4 +53,4 @@ Release 0.4.0 survived none of these runs. It promised order only for steps with
 | 23834 | Two masters followed their own clocks and two a far region, and a quorum was three. The first draft of the lags brought this out. | A clock is preferred to a far region only if a quorum will follow it. |
 
 **Checked by** fresh seeds of the masters' world. Those from 1,000,000,000 on draw only steps that one region sees first, beside outages of all kinds.
-Before the last fix, 8,000 ordinary ones and 3,000 with trusted disks passed, and one of 4,000 of those failed. Only a few hundred have followed it.
+Before the last fix, 8,000 ordinary ones and 3,000 with trusted disks passed, and one of 4,000 of those failed. After it, 6,300 of those and 2,000 ordinary ones passed.
