@@ -131,16 +131,17 @@ impl<D: Disk> Engine<D> {
         {
             return Span::ZERO;
         }
-        let timer = if self.busy {
-            self.sweep_at.min(self.lane.turn.tick_at)
-        } else {
-            self.lane.turn.tick_at
-        };
+        let sweep_at = if self.busy { self.sweep_at } else { Monotonic::MAX };
+        let mut chores_at = sweep_at.min(self.lane.peers.links.turn_by());
+        if self.rounds().is_some_and(|it| it.0 <= Span::from_millis(3)) && meridian_protocol::tried!("slack", 1) > 0 {
+            chores_at = Monotonic::MAX;
+        }
+        let timer = chores_at.min(self.lane.turn.tick_at);
         front_wait
             .min(self.lane.turn.batching.wait())
             .min(self.paging.wait())
             .min(self.bulk.wait())
-            .min(timer.min(self.lane.peers.links.turn_by()) - self.lane.turn.now)
+            .min(timer - self.lane.turn.now)
             .max(Span::ZERO)
     }
 
@@ -183,6 +184,11 @@ impl<D: Disk> Engine<D> {
     /// As of the last turn.
     pub fn period(&self) -> Period {
         self.lane.turn.batching.period
+    }
+
+    /// See [`Batching::rounds`](meridian_protocol::batching::Batching::rounds).
+    pub fn rounds(&self) -> Option<(Span, Span)> {
+        self.lane.turn.batching.rounds()
     }
 
     pub fn is_sick(&self) -> bool {
@@ -258,6 +264,9 @@ impl<D: Disk> Engine<D> {
         }
         if !self.next_batch.is_empty() && !self.lane.turn.batching.requests_wait(self.waiting) {
             self.start_batch();
+        }
+        if self.lane.turn.batching.is_steady() {
+            self.lane.turn.batching.requests_wait(self.waiting);
         }
     }
 

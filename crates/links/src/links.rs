@@ -13,7 +13,7 @@
 mod nonces;
 
 use meridian_model::{Endpoint, NodeId, prefetch_end};
-use meridian_protocol::ports::Effect;
+use meridian_protocol::ports::{Effect, Ride};
 use meridian_protocol::sizes::FRAME_BYTES_FULL;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
@@ -39,6 +39,8 @@ struct Link {
     frame: Vec<u8>,
     /// Whether the frame holds a message that [`Message::is_urgent`].
     urgent: bool,
+    /// The earliest of its messages'.
+    ride: Ride,
     /// In this turn, since it has a message whose delay could cost an election.
     must_leave: bool,
     /// Zero until a boot has answered a challenge.
@@ -102,7 +104,7 @@ pub struct Links {
     streams_at: Monotonic,
     /// Buffers that the driver has given back. The last is the likeliest to be in the cache.
     spare: Vec<Vec<u8>>,
-    closed: Vec<(Endpoint, Vec<u8>, bool)>,
+    closed: Vec<(Endpoint, Vec<u8>, bool, Ride)>,
 }
 
 impl Links {
@@ -138,7 +140,7 @@ impl Links {
     fn frame_for(&mut self, to: Endpoint, message: &Message, is_urgent: bool) -> &mut Vec<u8> {
         let link = self.links.entry(to).or_default();
         if link.frame.len() > FRAME_BYTES_FULL {
-            self.closed.push((to, std::mem::take(&mut link.frame), true));
+            self.closed.push((to, std::mem::take(&mut link.frame), true, Ride::None));
         }
         if link.frame.is_empty() {
             link.frame = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(FRAME_BYTES_FIRST));
@@ -149,6 +151,7 @@ impl Links {
             link.nonces.keep();
         }
         link.urgent |= is_urgent;
+        link.ride = link.ride.min(message.ride());
         link.must_leave |= matches!(message, Message::Replica { .. });
         prefetch_end(&link.frame);
         &mut link.frame
@@ -424,12 +427,12 @@ impl Links {
                 return true;
             }
             let direct = std::mem::take(&mut link.urgent);
-            self.closed.push((to, std::mem::take(&mut link.frame), direct));
+            self.closed.push((to, std::mem::take(&mut link.frame), direct, std::mem::take(&mut link.ride)));
             false
         });
         let (mut frames, mut bytes) = (0, 0);
         let backlog_ms = (self.lags.own_backlog().as_micros() / 1_000) as u16;
-        for (to, mut frame, direct) in self.closed.drain(..) {
+        for (to, mut frame, direct, ride) in self.closed.drain(..) {
             self.sequence += 1;
             let link = self.links.get_mut(&to).expect("it has a frame");
             let gap = now - std::mem::replace(&mut link.sent_at, now);
@@ -457,7 +460,7 @@ impl Links {
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;
             bytes += frame.len() as u64;
-            effects.push(Effect::Send { to, frame, direct });
+            effects.push(Effect::Send { to, frame, direct, ride });
         }
         (frames, bytes)
     }

@@ -80,6 +80,8 @@ impl World for Simulated {
         self.scene.lock().in_flight.extend(frames.iter().map(|it| (from, it.to, it.frame.clone())));
     }
 
+    fn send_held(&self) {}
+
     fn count_drop(&self) {
         panic!("a frame was dropped");
     }

@@ -40,6 +40,19 @@ const WITHHELD_STEP: i64 = 10;
 /// The least time for which a payment waits for money that may be a hop behind it.
 const DECLINE_WAIT: Span = Span::from_millis(1);
 
+/// The value of a switch in `MERIDIAN_TRY`, such as `round=3000,slots=8`.
+#[macro_export]
+macro_rules! tried {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<i64> = std::sync::LazyLock::new(|| {
+            let all = std::env::var("MERIDIAN_TRY").unwrap_or_default();
+            let value = all.split(',').find_map(|it| it.strip_prefix(concat!($name, "=")));
+            value.map_or($default, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+
 /// How often batches start. At zero nothing waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Period(pub Span);
@@ -61,7 +74,11 @@ impl Period {
             (worth * starved / WITHHELD_STEP).min(BATCH_AMPLE * 1_000_000 / rate.max(1));
         let micros = for_load.max(for_cores).min(PERIOD_MAX.as_micros());
         let doublings = (micros / PERIOD_MIN.as_micros()).checked_ilog2();
-        Self(doublings.map_or(Span::ZERO, |doublings| PERIOD_MIN * (1 << doublings)))
+        let least = if load.is_steady { Span::from_micros(tried!("round", 3_000)) } else { Span::ZERO };
+        if load.is_steady && tried!("fixed", 0) > 0 {
+            return Self(least);
+        }
+        Self(doublings.map_or(Span::ZERO, |doublings| PERIOD_MIN * (1 << doublings)).max(least))
     }
 
     /// The time from one batch to the next. Groups propose twice a period anyway, so under a heavy load
@@ -73,12 +90,12 @@ impl Period {
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        self.sixteenths(6)
+        self.sixteenths(tried!("linger", 6))
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        self.sixteenths(2)
+        self.sixteenths(tried!("log", 2))
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
@@ -149,7 +166,7 @@ impl Batching {
         if is_due && waiting >= BATCH_BUSY {
             self.busy_until = self.now + self.period.0;
         }
-        let is_idle = under_way == 0 && self.now >= self.busy_until;
+        let is_idle = under_way == 0 && !self.load.is_steady && self.now >= self.busy_until;
         is_due || self.start_at.is_none() && (is_idle || self.period.0 == Span::ZERO)
     }
 
@@ -158,13 +175,23 @@ impl Batching {
         self.period.between_batches(self.load) < self.period.0
     }
 
+    /// Under a steady load: the time until the next batch, and that between two.
+    pub fn rounds(&self) -> Option<(Span, Span)> {
+        let at = self.start_at.filter(|_| self.load.is_steady)?;
+        Some((at - self.now, self.step()))
+    }
+
+    pub fn is_steady(&self) -> bool {
+        self.load.is_steady
+    }
+
+    fn step(&self) -> Span {
+        if self.is_across_regions { self.period.0 } else { self.period.between_batches(self.load) }
+    }
+
     /// So many requests wait. Returns false if they are to start now after all.
     pub fn requests_wait(&mut self, count: usize) -> bool {
-        let step = match self.is_across_regions {
-            true => self.period.0,
-            false => self.period.between_batches(self.load),
-        };
-        let at = self.start_at.unwrap_or_else(|| self.next(step, Span::ZERO));
+        let at = self.start_at.unwrap_or_else(|| self.next(self.step(), Span::ZERO));
         self.start_at = (count < BATCH_FULL).then_some(at);
         self.start_at.is_some()
     }
@@ -234,7 +261,7 @@ mod tests {
     use super::*;
 
     const BUSY: Load =
-        Load { wanted: 0, withheld: 0, node: 80, requests_per_s: 10_000, is_flat_out: false };
+        Load { wanted: 0, withheld: 0, node: 80, requests_per_s: 10_000, is_flat_out: false, is_steady: false };
 
     /// A lane whose own count of time has nothing to do with true time.
     fn turn(batching: &mut Batching, true_micros: i64, load: Load) {

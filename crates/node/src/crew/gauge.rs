@@ -98,6 +98,8 @@ impl Gauge {
             node: self.node.load(Relaxed),
             requests_per_s: self.requests_per_s.load(Relaxed),
             is_flat_out: self.flat_out[lane].load(Relaxed),
+            is_steady: meridian_engine::tried!("round", 3_000) > 0
+                && self.requests_per_s.load(Relaxed) as usize * self.loads.len() > 1_000,
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{Config, Effect, Engine, Input, LogBatch, ProvedPast, Status, Stored};
+use meridian_engine::{Config, Effect, Engine, Input, LogBatch, ProvedPast, Ride, Status, Stored, tried};
 use meridian_model::Endpoint;
 use meridian_store::{Book, Disk, Log, Store};
 use meridian_timekeeper::generation;
@@ -45,6 +45,8 @@ pub struct Driver {
     /// What waits for the end of the crew's round.
     batches: Vec<LogBatch>,
     has_replied: bool,
+    held_until: Option<Instant>,
+    began: Instant,
     turns: u64,
     busy: Duration,
 }
@@ -54,6 +56,10 @@ impl Work for Driver {
         let lanes = self.node.lanes.clone();
         let lane = &lanes.lanes[usize::from(self.me.lane)];
         self.read_in_bulk();
+        self.began = began;
+        if self.held_until.take_if(|at| *at <= began + Duration::from_micros(20)).is_some() {
+            self.node.world.send_held();
+        }
         lane.room_in_batch.store(0, SeqCst);
         let has_more = lane.inbox.collect(&mut self.mail);
         // Rule 1 needs a reading taken after these requests and frames arrived.
@@ -75,7 +81,7 @@ impl Work for Driver {
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
         lane.hears_a_majority.store(self.engine.hears_a_majority(), Relaxed);
         lane.standing.store(self.engine.standing() as u8, Relaxed);
-        lanes.period.set(self.engine.period());
+        lanes.period.set(self.engine.period(), read_at, self.engine.rounds());
 
         if let Some(mut proof) = lane.proved_past.try_lock() {
             *proof = proof.followed_by(self.engine.proved_past());
@@ -121,6 +127,7 @@ impl Work for Driver {
         self.batches.drain(..).for_each(|batch| self.log.persist_in_company(batch, patience));
         if std::mem::take(&mut self.has_replied) {
             self.callers.end_turn();
+            self.node.lanes.period.ring_api_threads();
         }
     }
 }
@@ -136,6 +143,7 @@ impl Driver {
             nonces,
             log: node.store.log(move |batch| {
                 world.synced();
+                lanes.lanes[usize::from(me.lane)].synced.store(batch, Relaxed);
                 lanes.tell(me.lane.into(), Input::Persisted { batch });
             }),
             engine,
@@ -147,6 +155,8 @@ impl Driver {
             bulk: BulkShare { ready_at: Instant::now() },
             batches: Vec::new(),
             has_replied: false,
+            held_until: None,
+            began: Instant::now(),
             turns: 0,
             busy: Duration::ZERO,
         }
@@ -181,10 +191,21 @@ impl Driver {
                 }
                 self.engine.recycle(frame);
             }
-            Effect::Send { to, frame, direct } => {
-                self.outgoing.push(Outgoing { to, frame, direct })
+            Effect::Send { to, frame, direct, ride } => {
+                let may_wait = self.engine.rounds().is_some_and(|(until, between)| match ride {
+                    Ride::None => false,
+                    Ride::AfterSync => tried!("ride", 3) & 1 > 0 && self.node.lanes.is_syncing(),
+                    Ride::NextRound => tried!("ride", 3) & 2 > 0 && until * 2 < between,
+                });
+                if may_wait && self.held_until.is_none() {
+                    self.held_until = self.engine.rounds().map(|it| self.began + it.0.to_duration());
+                }
+                self.outgoing.push(Outgoing { to, frame, direct, may_wait })
             }
-            Effect::Persist(batch) => self.batches.push(batch),
+            Effect::Persist(batch) => {
+                self.node.lanes.lanes[usize::from(self.me.lane)].written.store(batch.number, Relaxed);
+                self.batches.push(batch)
+            }
             Effect::Keep(nonces) => self.nonces.keep(nonces),
             Effect::Forked => crate::forked::start_again(&self.node.store),
             Effect::Fetch { group, from } => {

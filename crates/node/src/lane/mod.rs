@@ -59,6 +59,9 @@ struct Lane {
     is_sick: AtomicBool,
     hears_a_majority: AtomicBool,
     standing: AtomicU8,
+    /// The numbers of its newest batches for the log.
+    written: AtomicU64,
+    synced: AtomicU64,
     /// Absent until the engine has replayed its log.
     report: watch::Sender<Option<Arc<Report>>>,
     proved_past: Mutex<ProvedPast>,
@@ -110,6 +113,10 @@ impl Lanes {
     pub fn proved_past(&self) -> ProvedPast {
         let proofs = self.lanes.iter().map(|lane| *lane.proved_past.lock());
         proofs.reduce(ProvedPast::beside).unwrap_or_default()
+    }
+
+    fn is_syncing(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.written.load(Relaxed) > lane.synced.load(Relaxed))
     }
 
     pub fn is_any_sick(&self) -> bool {

@@ -23,6 +23,7 @@ pub trait World: Send + Sync {
     fn synced(&self);
 
     fn send(&self, from_lane: u16, frames: &mut [Outgoing]);
+    fn send_held(&self);
     fn count_drop(&self);
     /// Copies a checkpoint of `group`. `then` gets no book if that fails.
     fn fetch(&self, group: GroupId, from: NodeId, then: Box<dyn FnOnce(Option<Book>) + Send>);
@@ -66,6 +67,10 @@ impl World for Surroundings {
 
     fn send(&self, from_lane: u16, frames: &mut [Outgoing]) {
         self.transport.send(from_lane, frames);
+    }
+
+    fn send_held(&self) {
+        self.transport.send_held();
     }
 
     fn count_drop(&self) {

@@ -74,9 +74,10 @@ impl Link {
     pub fn queue(
         &self,
         frames: impl IntoIterator<Item = Frame<impl Deref<Target = [u8]>>>,
+        may_wait: bool,
     ) -> usize {
         let mut queued = self.queued.lock();
-        let (was_empty, mut taken, mut is_urgent) = (queued.is_empty(), 0, false);
+        let (mut taken, mut is_urgent) = (0, false);
         for frame in frames {
             if queued.len() > QUEUED_BYTES_MAX {
                 break;
@@ -84,9 +85,13 @@ impl Link {
             frame.encode(&mut queued);
             (taken, is_urgent) = (taken + 1, is_urgent || frame.way.is_urgent);
         }
+        if may_wait {
+            return taken;
+        }
+        let is_first = !self.is_prompted.swap(true, Relaxed);
         let hurries = is_urgent && !self.hurried.swap(true, Relaxed);
         drop(queued);
-        if was_empty || hurries {
+        if is_first || hurries {
             self.has_queued.notify_one();
         }
         taken
@@ -95,6 +100,13 @@ impl Link {
     pub fn prompt(&self) {
         self.is_prompted.store(true, Relaxed);
         self.has_queued.notify_one();
+    }
+
+    pub fn send_held(&self) {
+        if !self.queued.lock().is_empty() {
+            self.hurried.store(true, Relaxed);
+            self.prompt();
+        }
     }
 
     pub fn hang_up(&self) {
@@ -147,7 +159,7 @@ impl Link {
                     tracing::warn!(peer, %error, "no connection to a peer");
                 }
                 backoff = (backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
-                *self.queued.lock() = Vec::new();
+                self.take_queued(&mut Vec::new());
             }
         }
     }
@@ -171,8 +183,15 @@ impl Link {
         greeted
     }
 
+    fn take_queued(&self, into: &mut Vec<u8>) {
+        let mut queued = self.queued.lock();
+        self.hurried.store(false, Relaxed);
+        self.is_prompted.store(false, Relaxed);
+        std::mem::swap(into, &mut queued);
+    }
+
     async fn wait_for_queued(&self) {
-        while self.queued.lock().is_empty() && !self.is_prompted.swap(false, Relaxed) {
+        while !self.is_prompted.load(Relaxed) {
             self.has_queued.notified().await;
         }
     }
@@ -247,9 +266,7 @@ impl Link {
                 self.wait_for_turn(written_at + gap).await;
             }
             written_at = Instant::now();
-            self.hurried.store(false, Relaxed);
-            self.is_prompted.store(false, Relaxed);
-            std::mem::swap(&mut bytes, &mut self.queued.lock());
+            self.take_queued(&mut bytes);
             let is_cut = transport.slot(self.peer).cut_to.load(Relaxed);
             // After the frames are taken, so that none made under a newer file goes unannounced.
             transport.file_versions.check(self.peer)?;

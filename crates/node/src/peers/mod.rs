@@ -62,6 +62,8 @@ pub struct Outgoing {
     pub to: Endpoint,
     pub frame: Vec<u8>,
     pub direct: bool,
+    /// For a later frame to its node, or for [`Transport::send_held`].
+    pub may_wait: bool,
 }
 
 /// The node, as the transport sees it.
@@ -104,6 +106,8 @@ pub struct Transport {
     /// One for every possible [`NodeId`].
     slots: Box<[Slot]>,
     router: Mutex<Router>,
+    /// The links on which frames may be waiting for a ride.
+    holding: Mutex<std::collections::BTreeSet<NodeId>>,
     receiver: Box<dyn Receiver>,
     wan: OnceLock<Arc<DelayLine<Frame>>>,
     injected_delay_micros: AtomicU64,
@@ -131,6 +135,7 @@ impl Transport {
             file_versions: FileVersions::new(roster),
             peers: ArcSwap::default(),
             router: Mutex::default(),
+            holding: Mutex::default(),
             slots: (0..=NodeId::MAX).map(|_| Slot::default()).collect(),
             receiver: Box::new(receiver),
             wan: OnceLock::new(),
@@ -223,6 +228,7 @@ impl Transport {
                     self.queue(
                         next,
                         frames.map(|it| Frame { from, to: it.to, way, payload: &it.frame[..] }),
+                        alike.iter().all(|it| it.may_wait),
                     )
                 }
                 Some(delay) => frames
@@ -246,7 +252,7 @@ impl Transport {
         mut frame: Frame<impl Deref<Target = [u8]>>,
     ) -> bool {
         let next = self.router.lock().route(last, frame.to.node, &mut frame.way);
-        self.file_versions.may_relay_for(last) && self.queue(next, [frame]) == 1
+        self.file_versions.may_relay_for(last) && self.queue(next, [frame], false) == 1
     }
 
     /// Returns how many were not dropped.
@@ -254,8 +260,17 @@ impl Transport {
         self: &Arc<Self>,
         next: NodeId,
         frames: impl IntoIterator<Item = Frame<impl Deref<Target = [u8]>>>,
+        may_wait: bool,
     ) -> usize {
-        if self.slot(next).cut_to.load(Relaxed) { 0 } else { self.link(next).queue(frames) }
+        if may_wait {
+            self.holding.lock().insert(next);
+        }
+        if self.slot(next).cut_to.load(Relaxed) { 0 } else { self.link(next).queue(frames, may_wait) }
+    }
+
+    pub fn send_held(self: &Arc<Self>) {
+        let holding = std::mem::take(&mut *self.holding.lock());
+        holding.into_iter().for_each(|node| self.link(node).send_held());
     }
 
     /// The least time between two writes to `node`. Replicas and witnesses never wait.
@@ -300,7 +315,7 @@ impl Transport {
             LinkAction::Signal { to, way, signal } => {
                 let [from, to] =
                     [self.credentials.me, to].map(|node| Endpoint { node, lane: ROUTER });
-                self.queue(neighbour, [Frame { from, to, way, payload: signal.encode() }]);
+                self.queue(neighbour, [Frame { from, to, way, payload: signal.encode() }], false);
             }
         }
     }

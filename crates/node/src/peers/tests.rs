@@ -82,12 +82,12 @@ impl End {
 
     fn send(&self, node: NodeId, payload: impl Into<Bytes>) {
         let (to, frame) = (Endpoint { node, lane: 2 }, payload.into().to_vec());
-        self.transport.send(1, &mut [Outgoing { to, frame, direct: true }]);
+        self.transport.send(1, &mut [Outgoing { to, frame, direct: true, may_wait: false }]);
     }
 
     fn send_any_way(&self, node: NodeId, payload: &'static str) {
         let (to, frame) = (Endpoint { node, lane: 2 }, payload.into());
-        self.transport.send(1, &mut [Outgoing { to, frame, direct: false }]);
+        self.transport.send(1, &mut [Outgoing { to, frame, direct: false, may_wait: false }]);
     }
 
     fn next(&self) -> Bytes {

@@ -88,8 +88,7 @@ struct Api {
 pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Result<()> {
     let acceptor = spawn_runtime("api-accept".into(), Default::default)?;
     let paced = |name| {
-        let period = node.lanes.period.clone();
-        let thread = spawn_runtime(name, move || period.get().client_pace());
+        let thread = crate::pace::spawn_resting(name, node.lanes.period.rest_for_callers());
         thread.inspect(|it| drop(it.spawn(async { SERVES_CALLERS.set(true) })))
     };
     let under_way = Arc::default();

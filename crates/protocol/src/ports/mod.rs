@@ -73,6 +73,18 @@ pub struct Load {
     pub requests_per_s: u32,
     /// Whether the lane's own work fills a core, or the node's all of its cores.
     pub is_flat_out: bool,
+    /// Whether enough requests come from callers that send them whether or not they have been answered.
+    pub is_steady: bool,
+}
+
+/// The later packet for which a frame may wait, if its node keeps rounds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ride {
+    None,
+    /// That which acknowledges the sync that is under way.
+    AfterSync,
+    #[default]
+    NextRound,
 }
 
 #[derive(Clone, Debug)]
@@ -307,6 +319,7 @@ pub enum Effect {
         frame: Vec<u8>,
         /// It should go at once and by the shortest way. Others may wait for company, or be relayed.
         direct: bool,
+        ride: Ride,
     },
     Persist(LogBatch),
     /// To be given to `Engine::restore_nonces` at the next start, unless the machine

@@ -536,6 +536,19 @@ impl Message {
         }
     }
 
+    #[inline]
+    pub fn ride(&self) -> crate::ports::Ride {
+        use crate::ports::Ride;
+        match self {
+            Self::Ledger { message: LedgerMessage::Commits(_), .. } | Self::Alive => Ride::NextRound,
+            Self::Replica {
+                message: ReplicaMessage::TermConfirmed { round: ReadRound::Leader(_), .. },
+                ..
+            } => Ride::AfterSync,
+            _ => Ride::None,
+        }
+    }
+
     /// Replicas and witnesses are few and every request waits on them, so they get the direct link.
     /// The rest may go to any node.
     #[inline]

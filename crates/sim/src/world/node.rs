@@ -330,7 +330,7 @@ impl World {
         self.keep_specimens_of(&effect);
         match effect {
             Effect::Reply { ticket, reply } => self.take_reply(me, ticket as usize, reply),
-            Effect::Send { to, frame, direct } => {
+            Effect::Send { to, frame, direct, .. } => {
                 if direct {
                     self.direct_links.insert((me.node.min(to.node), me.node.max(to.node)));
                 }

@@ -143,6 +143,7 @@ impl Crew {
         let of_node = Load {
             wanted: 0,
             is_flat_out: false,
+            is_steady: false,
             withheld: percent(withheld),
             node: percent(wanted / seconds),
             requests_per_s: (usage.requests as f64 / self.loads.len() as f64 / seconds) as u32,
