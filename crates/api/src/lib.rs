@@ -13,6 +13,7 @@ mod feed;
 mod health;
 mod long;
 mod operations;
+mod spacing;
 mod token;
 mod transit;
 
@@ -24,6 +25,7 @@ pub use cursor::{Cursor, Cursors, RowCursors};
 pub use failure::{BadRequest, Malformed, failure_of, status_of};
 pub use long::{Lines, Period, journal_parts, last_audit_parts, statement_part};
 pub use operations::recorded;
+pub use spacing::Spacing;
 pub use token::{Bearer, token_of};
 pub use transit::Transit;
 

@@ -3,7 +3,7 @@
 mod frames;
 
 use meridian_model::{Endpoint, GroupId, NodeId, Topology, prefetch_all, prefetch_together};
-use meridian_protocol::batching::Period;
+use meridian_protocol::batching::{Period, Rounds};
 use meridian_protocol::ports::*;
 use meridian_protocol::wire::{Answer, LedgerMessage, Message, Query, ReplicaId};
 use meridian_protocol::{Caller, timing};
@@ -131,12 +131,11 @@ impl<D: Disk> Engine<D> {
         {
             return Span::ZERO;
         }
-        let sweep_at = if self.busy { self.sweep_at } else { Monotonic::MAX };
-        let mut chores_at = sweep_at.min(self.lane.peers.links.turn_by());
-        if self.rounds().is_some_and(|it| it.0 <= Span::from_millis(3)) && meridian_protocol::tried!("slack", 1) > 0 {
-            chores_at = Monotonic::MAX;
+        let mut timer = self.lane.turn.tick_at;
+        if !self.lane.turn.batching.has_round_soon() {
+            let sweep_at = if self.busy { self.sweep_at } else { Monotonic::MAX };
+            timer = timer.min(sweep_at).min(self.lane.peers.links.turn_by());
         }
-        let timer = chores_at.min(self.lane.turn.tick_at);
         front_wait
             .min(self.lane.turn.batching.wait())
             .min(self.paging.wait())
@@ -186,8 +185,8 @@ impl<D: Disk> Engine<D> {
         self.lane.turn.batching.period
     }
 
-    /// See [`Batching::rounds`](meridian_protocol::batching::Batching::rounds).
-    pub fn rounds(&self) -> Option<(Span, Span)> {
+    /// As of the last turn, if the node keeps any.
+    pub fn rounds(&self) -> Option<Rounds> {
         self.lane.turn.batching.rounds()
     }
 
@@ -253,7 +252,9 @@ impl<D: Disk> Engine<D> {
         if starts {
             self.start_batch();
         }
+        let mut has_requests = false;
         for input in inputs {
+            has_requests |= matches!(input, Input::Requests(_));
             match input {
                 Input::Requests(requests) if !starts && !requests.has_heavy => {
                     self.waiting += requests.requests.len();
@@ -265,9 +266,7 @@ impl<D: Disk> Engine<D> {
         if !self.next_batch.is_empty() && !self.lane.turn.batching.requests_wait(self.waiting) {
             self.start_batch();
         }
-        if self.lane.turn.batching.is_steady() {
-            self.lane.turn.batching.requests_wait(self.waiting);
-        }
+        self.lane.turn.batching.expect_requests(has_requests);
     }
 
     fn start_batch(&mut self) {

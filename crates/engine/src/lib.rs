@@ -34,7 +34,7 @@ mod restore;
 #[cfg(feature = "sabotage")]
 pub use meridian_commit::leader::UnderWay;
 pub use meridian_links::relay;
-pub use meridian_protocol::batching::Period;
+pub use meridian_protocol::batching::{Period, Rounds};
 pub use meridian_protocol::ports::{self, *};
 pub use meridian_protocol::sizes::FRAME_BYTES_MAX;
 pub use meridian_protocol::timing::{
@@ -42,7 +42,7 @@ pub use meridian_protocol::timing::{
 };
 #[cfg(feature = "sabotage")]
 use meridian_protocol::wire;
-pub use meridian_protocol::{Counters, FairQueue, RetryHint, tried};
+pub use meridian_protocol::{Counters, FairQueue, RetryHint};
 
 pub use engine::Engine;
 pub use restore::RestoredGroup;

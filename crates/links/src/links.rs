@@ -427,7 +427,12 @@ impl Links {
                 return true;
             }
             let direct = std::mem::take(&mut link.urgent);
-            self.closed.push((to, std::mem::take(&mut link.frame), direct, std::mem::take(&mut link.ride)));
+            self.closed.push((
+                to,
+                std::mem::take(&mut link.frame),
+                direct,
+                std::mem::take(&mut link.ride),
+            ));
             false
         });
         let (mut frames, mut bytes) = (0, 0);

@@ -121,7 +121,12 @@ pub fn run(
     let start = running.rig.elapsed() + SETTLING;
     let traffic = Traffic::new(&config, start, NODES, |it| leader_of(sharding, it));
     let requests_per_s = 2 * case.rate / u32::from(NODES * case.lanes);
-    running.rig.set_load(Load { node: case.load, requests_per_s, ..Load::default() });
+    running.rig.set_load(Load {
+        node: case.load,
+        requests_per_s,
+        is_steady: true,
+        ..Load::default()
+    });
     let (first, rest) = traffic.batches.split_at(traffic.batches.len() / 5);
     running.send(first)?;
     let before = running.rig.totals();

@@ -1,6 +1,6 @@
 //! A cluster for the meter: the nodes' own streams, lanes and stores, on one thread and in simulated time.
 //!
-//! Time moves in steps. A frame arrives in the step after it was sent, and a sync takes [`SYNC`].
+//! Time moves in steps. A frame arrives in the step after it was sent, and a sync takes a fixed time.
 //! Nothing else takes any time, and the lanes are told a fixed load, so every run does the same work.
 
 use std::collections::BTreeMap;

@@ -5,17 +5,26 @@
 //! a thousand. So requests wait once, for a multiple of the period in true time. Periods differ by
 //! powers of two, so the batches of all nodes meet, and share packets, entries and syncs.
 //!
+//! Under a steady load the node *keeps rounds*: every request waits for the next batch, however light the
+//! load is. Its other threads then know when they will be needed, and sleep in between.
+//!
 //! Nothing here waits for an answer or times one, so no slow leader, disk, wallet or clock can hold
 //! up the batches of the others. Only cost depends on it: a node that is out of step answers the same.
 
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
-use crate::ports::{Load, Percent};
+use crate::ports::{Load, Percent, Ride};
 use crate::timing::SWEEP;
 
 /// The shortest period but zero. Below it, the timers would cost more than the batches save.
 const PERIOD_MIN: Span = Span::from_micros(750);
 const PERIOD_MAX: Span = Span::from_millis(24);
+/// The least period under a steady load. A transfer is over in less, so one round ends before the next begins.
+const PERIOD_STEADY: Span = Span::from_millis(3);
+/// A lane that keeps rounds has a turn at the start of so many after its last request, to save being woken for the next.
+const ROUNDS_EXPECTANT: i64 = 8;
+/// It lengthens the round trips by which peers judge each other's health.
+const RIDE_WAIT_MAX: Span = Span::from_millis(2);
 /// What a core's worth of load is worth in waiting.
 const PERIOD_PER_CORE: Span = Span::from_millis(5);
 /// Lanes that just outgrow one thread take far more than a core, for no more work. So more than a core
@@ -40,19 +49,6 @@ const WITHHELD_STEP: i64 = 10;
 /// The least time for which a payment waits for money that may be a hop behind it.
 const DECLINE_WAIT: Span = Span::from_millis(1);
 
-/// The value of a switch in `MERIDIAN_TRY`, such as `round=3000,slots=8`.
-#[macro_export]
-macro_rules! tried {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<i64> = std::sync::LazyLock::new(|| {
-            let all = std::env::var("MERIDIAN_TRY").unwrap_or_default();
-            let value = all.split(',').find_map(|it| it.strip_prefix(concat!($name, "=")));
-            value.map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 /// How often batches start. At zero nothing waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Period(pub Span);
@@ -72,13 +68,10 @@ impl Period {
         let starved = i64::from(load.withheld.saturating_sub(WITHHELD_USUAL));
         let for_cores =
             (worth * starved / WITHHELD_STEP).min(BATCH_AMPLE * 1_000_000 / rate.max(1));
-        let micros = for_load.max(for_cores).min(PERIOD_MAX.as_micros());
+        let least = if load.is_steady { PERIOD_STEADY.as_micros() } else { 0 };
+        let micros = for_load.max(for_cores).max(least).min(PERIOD_MAX.as_micros());
         let doublings = (micros / PERIOD_MIN.as_micros()).checked_ilog2();
-        let least = if load.is_steady { Span::from_micros(tried!("round", 3_000)) } else { Span::ZERO };
-        if load.is_steady && tried!("fixed", 0) > 0 {
-            return Self(least);
-        }
-        Self(doublings.map_or(Span::ZERO, |doublings| PERIOD_MIN * (1 << doublings)).max(least))
+        Self(doublings.map_or(Span::ZERO, |doublings| PERIOD_MIN * (1 << doublings)))
     }
 
     /// The time from one batch to the next. Groups propose twice a period anyway, so under a heavy load
@@ -90,12 +83,12 @@ impl Period {
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        self.sixteenths(tried!("linger", 6))
+        self.sixteenths(6)
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        self.sixteenths(tried!("log", 2))
+        self.sixteenths(2)
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
@@ -123,6 +116,30 @@ impl Period {
     }
 }
 
+/// When the batches of a node that keeps rounds start.
+#[derive(Clone, Copy, Debug)]
+pub struct Rounds {
+    pub until_next: Span,
+    pub between: Span,
+}
+
+impl Rounds {
+    /// Whether a packet will soon leave that such a frame can wait for.
+    pub fn has_ride(self, ride: Ride, is_syncing: impl FnOnce() -> bool) -> bool {
+        match ride {
+            Ride::None => false,
+            Ride::AfterSync => is_syncing(),
+            // Any earlier, they are late for this round, and its reads may be waiting for them.
+            Ride::NextRound => self.until_next * 2 < self.between,
+        }
+    }
+
+    /// The longest that it waits.
+    pub fn wait_for_ride(self) -> Span {
+        self.until_next.min(RIDE_WAIT_MAX)
+    }
+}
+
 /// When one lane starts its requests, and when its groups propose.
 #[derive(Default)]
 pub struct Batching {
@@ -137,6 +154,7 @@ pub struct Batching {
     propose_at: Option<Monotonic>,
     decline_at: Option<Monotonic>,
     busy_until: Monotonic,
+    expects_until: Monotonic,
 }
 
 impl Batching {
@@ -175,23 +193,38 @@ impl Batching {
         self.period.between_batches(self.load) < self.period.0
     }
 
-    /// Under a steady load: the time until the next batch, and that between two.
-    pub fn rounds(&self) -> Option<(Span, Span)> {
-        let at = self.start_at.filter(|_| self.load.is_steady)?;
-        Some((at - self.now, self.step()))
+    /// `None` unless the node keeps rounds.
+    #[inline]
+    pub fn rounds(&self) -> Option<Rounds> {
+        self.load.is_steady.then(|| {
+            let between = self.between_starts();
+            let at = self.start_at.unwrap_or_else(|| self.next(between, Span::ZERO));
+            Rounds { until_next: at - self.now, between }
+        })
     }
 
-    pub fn is_steady(&self) -> bool {
-        self.load.is_steady
+    /// If the node keeps rounds, plans the next batch before any request has come for it.
+    pub fn expect_requests(&mut self, have_come: bool) {
+        if have_come {
+            self.expects_until = self.now + self.period.0 * ROUNDS_EXPECTANT;
+        }
+        if self.load.is_steady && self.now < self.expects_until && self.start_at.is_none() {
+            self.start_at = Some(self.next(self.between_starts(), Span::ZERO));
+        }
     }
 
-    fn step(&self) -> Span {
+    /// Whether its next round comes so soon that a sweep can wait for that turn.
+    pub fn has_round_soon(&self) -> bool {
+        self.load.is_steady && self.start_at.is_some_and(|at| at - self.now <= PERIOD_STEADY)
+    }
+
+    fn between_starts(&self) -> Span {
         if self.is_across_regions { self.period.0 } else { self.period.between_batches(self.load) }
     }
 
     /// So many requests wait. Returns false if they are to start now after all.
     pub fn requests_wait(&mut self, count: usize) -> bool {
-        let at = self.start_at.unwrap_or_else(|| self.next(self.step(), Span::ZERO));
+        let at = self.start_at.unwrap_or_else(|| self.next(self.between_starts(), Span::ZERO));
         self.start_at = (count < BATCH_FULL).then_some(at);
         self.start_at.is_some()
     }
@@ -260,8 +293,14 @@ mod tests {
 
     use super::*;
 
-    const BUSY: Load =
-        Load { wanted: 0, withheld: 0, node: 80, requests_per_s: 10_000, is_flat_out: false, is_steady: false };
+    const BUSY: Load = Load {
+        wanted: 0,
+        withheld: 0,
+        node: 80,
+        requests_per_s: 10_000,
+        is_flat_out: false,
+        is_steady: false,
+    };
 
     /// A lane whose own count of time has nothing to do with true time.
     fn turn(batching: &mut Batching, true_micros: i64, load: Load) {
@@ -335,6 +374,26 @@ mod tests {
         turn(batching, 33_000, BUSY);
         assert!(batching.starts(100_000, 0) && batching.wait() == Span::MAX);
         assert!(!batching.requests_wait(BATCH_FULL) && batching.room(0) == 0);
+    }
+
+    #[test]
+    fn under_a_steady_load_even_an_idle_lane_waits_and_it_expects_more_for_a_while() {
+        let (batching, load) =
+            (&mut Batching::default(), Load { is_steady: true, ..Load::default() });
+        turn(batching, 30_100, load);
+        assert!(!batching.starts(0, 0) && batching.requests_wait(1));
+        batching.expect_requests(true);
+        let rounds = batching.rounds().unwrap();
+        assert_eq!([rounds.until_next, rounds.between].map(Span::as_micros), [2_900, 3_000]);
+        let is_expectant = |round: i64| {
+            turn(batching, 33_000 + 3_000 * round, load);
+            batching.starts(0, 0);
+            batching.expect_requests(false);
+            batching.room(0) > 0
+        };
+        assert_eq!((0..20).map(is_expectant).filter(|&it| it).count(), ROUNDS_EXPECTANT as usize);
+        turn(batching, 99_100, Load::default());
+        assert!(batching.starts(0, 0) && batching.rounds().is_none());
     }
 
     #[test]

@@ -210,6 +210,7 @@ impl Shape {
             load: Load {
                 node: [0, 20, 70][usize::from(nodes % 3)] * regions,
                 requests_per_s: 100_000,
+                is_steady: nodes % 3 == 2,
                 ..Load::default()
             },
             liars: dice.pick(&[1, 2, 2]),

@@ -19,6 +19,9 @@ const MACHINE_TICK: f64 = 0.01;
 /// Threads that sleep often lose a quarter of their time in waking, so a lane may be full well below 1.
 const LANE_FULL: f64 = 0.7;
 const CORES_FULL: f64 = 0.9;
+/// Requests a second at which a node begins to keep rounds, and ceases to. Below these a round has too few to save much.
+const STEADY_FROM: f64 = 1_500.0;
+const STEADY_UNTIL: f64 = 1_000.0;
 
 pub struct Gauge {
     loads: Vec<AtomicU16>,
@@ -26,8 +29,10 @@ pub struct Gauge {
     withheld: AtomicU16,
     node: AtomicU16,
     requests_per_s: AtomicU32,
+    is_steady: AtomicBool,
     /// Since the loads were last worked out.
     requests: AtomicUsize,
+    steady_requests: AtomicUsize,
     bulk_nanos: AtomicU64,
     /// How many lanes could run at once.
     width: f64,
@@ -69,7 +74,9 @@ impl Gauge {
             withheld: AtomicU16::new(0),
             node: AtomicU16::new(0),
             requests_per_s: AtomicU32::new(0),
+            is_steady: AtomicBool::new(false),
             requests: AtomicUsize::new(0),
+            steady_requests: AtomicUsize::new(0),
             bulk_nanos: AtomicU64::new(0),
             width: lanes.min(cores) as f64,
             cores: cores as f64,
@@ -86,6 +93,11 @@ impl Gauge {
         self.requests.fetch_add(weight, Relaxed);
     }
 
+    /// For requests from callers that do not wait for their answers.
+    pub fn count_steady(&self, requests: usize) {
+        self.steady_requests.fetch_add(requests, Relaxed);
+    }
+
     /// Bulk reads get no cheaper with a longer period, so their time is not the node's load.
     pub fn discount_bulk(&self, took: Duration) {
         self.bulk_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
@@ -98,8 +110,7 @@ impl Gauge {
             node: self.node.load(Relaxed),
             requests_per_s: self.requests_per_s.load(Relaxed),
             is_flat_out: self.flat_out[lane].load(Relaxed),
-            is_steady: meridian_engine::tried!("round", 3_000) > 0
-                && self.requests_per_s.load(Relaxed) as usize * self.loads.len() > 1_000,
+            is_steady: self.is_steady.load(Relaxed),
         }
     }
 
@@ -127,6 +138,8 @@ impl Gauge {
         self.node.store((100.0 * node / seconds).round() as Percent, Relaxed);
         let requests = self.requests.swap(0, Relaxed) as f64 / self.loads.len() as f64;
         self.requests_per_s.store((requests / seconds) as u32, Relaxed);
+        let steady = self.steady_requests.swap(0, Relaxed) as f64 / seconds;
+        self.is_steady.store(is_steady(self.is_steady.load(Relaxed), steady), Relaxed);
         let shares = share_out(wanted, running, &tally.in_turns, self.width);
         for (load, share) in self.loads.iter().zip(shares) {
             load.store((100.0 * share / seconds).round() as Percent, Relaxed);
@@ -138,6 +151,11 @@ impl Gauge {
         }
         tally.in_turns.fill(0.0);
     }
+}
+
+/// See [`Load::is_steady`].
+pub fn is_steady(was_steady: bool, requests_per_s: f64) -> bool {
+    requests_per_s >= if was_steady { STEADY_UNTIL } else { STEADY_FROM }
 }
 
 /// Whether a lane would be as late on any such machine. It takes the shares of the time that the lane

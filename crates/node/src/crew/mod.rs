@@ -22,13 +22,12 @@ use std::time::{Duration, Instant};
 use meridian_timekeeper::Alarm;
 use meridian_timekeeper::precise::tighten_timers;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
-use crate::pace::{Pacer, SharedPeriod};
+use crate::pace::{Pacer, SharedPeriod, thread_cpu};
 use gauge::Gauge;
-pub use gauge::{PERIOD as GAUGING, is_flat_out, share_out};
+pub use gauge::{PERIOD as GAUGING, is_flat_out, is_steady, share_out};
 pub use plan::{Planner, SOCKETS, Worker};
 pub use relief::{Relief, choose as choose_relief};
 
@@ -265,10 +264,6 @@ impl Crew {
     pub fn relief(&self) -> Option<Relief> {
         *self.relief.lock()
     }
-}
-
-fn thread_cpu() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 #[cfg(test)]

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{Config, Effect, Engine, Input, LogBatch, ProvedPast, Ride, Status, Stored, tried};
+use meridian_engine::{
+    Config, Effect, Engine, Input, LogBatch, ProvedPast, Rounds, Status, Stored,
+};
 use meridian_model::Endpoint;
 use meridian_store::{Book, Disk, Log, Store};
 use meridian_timekeeper::generation;
@@ -20,6 +22,8 @@ use crate::peers::Outgoing;
 const WAIT_MAX: Duration = Duration::from_millis(100);
 /// A turn this long is seen by clients, and soon by the followers' election timers.
 const SLOW_TURN: Duration = Duration::from_millis(100);
+/// Held frames that are due within this leave now, and so save a turn.
+const RIDE_EARLY: Duration = Duration::from_micros(50);
 
 /// What the lanes of a node share.
 #[derive(Clone)]
@@ -45,8 +49,8 @@ pub struct Driver {
     /// What waits for the end of the crew's round.
     batches: Vec<LogBatch>,
     has_replied: bool,
+    /// When the frames that wait for a ride must leave without one.
     held_until: Option<Instant>,
-    began: Instant,
     turns: u64,
     busy: Duration,
 }
@@ -56,10 +60,6 @@ impl Work for Driver {
         let lanes = self.node.lanes.clone();
         let lane = &lanes.lanes[usize::from(self.me.lane)];
         self.read_in_bulk();
-        self.began = began;
-        if self.held_until.take_if(|at| *at <= began + Duration::from_micros(20)).is_some() {
-            self.node.world.send_held();
-        }
         lane.room_in_batch.store(0, SeqCst);
         let has_more = lane.inbox.collect(&mut self.mail);
         // Rule 1 needs a reading taken after these requests and frames arrived.
@@ -81,7 +81,8 @@ impl Work for Driver {
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
         lane.hears_a_majority.store(self.engine.hears_a_majority(), Relaxed);
         lane.standing.store(self.engine.standing() as u8, Relaxed);
-        lanes.period.set(self.engine.period(), read_at, self.engine.rounds());
+        let rounds = self.engine.rounds();
+        lanes.period.set(self.engine.period(), rounds, read_at);
 
         if let Some(mut proof) = lane.proved_past.try_lock() {
             *proof = proof.followed_by(self.engine.proved_past());
@@ -93,9 +94,9 @@ impl Work for Driver {
                 self.callers.prefetch(*ticket);
             }
         }
-        effects.drain(..).for_each(|effect| self.perform(effect, turned));
+        effects.drain(..).for_each(|effect| self.perform(effect, rounds, turned));
         self.effects = effects;
-        self.node.world.send(self.me.lane, &mut self.outgoing);
+        self.send(rounds, began);
         self.outgoing.drain(..).for_each(|sent| self.engine.recycle(sent.frame));
         if self.mail.status_wanted || self.turns == 0 {
             let (status, latencies) = (self.status(), self.callers.latencies);
@@ -117,6 +118,7 @@ impl Work for Driver {
         self.turns += 1;
         self.busy += took;
         let due = if has_more { began } else { began + wait.to_duration().min(WAIT_MAX) };
+        let due = due.min(self.held_until.unwrap_or(due));
         if self.engine.has_bulk_reads() { due.min(self.bulk.ready_at.max(began)) } else { due }
     }
 
@@ -127,7 +129,7 @@ impl Work for Driver {
         self.batches.drain(..).for_each(|batch| self.log.persist_in_company(batch, patience));
         if std::mem::take(&mut self.has_replied) {
             self.callers.end_turn();
-            self.node.lanes.period.ring_api_threads();
+            self.node.lanes.period.ring_for_replies();
         }
     }
 }
@@ -156,7 +158,6 @@ impl Driver {
             batches: Vec::new(),
             has_replied: false,
             held_until: None,
-            began: Instant::now(),
             turns: 0,
             busy: Duration::ZERO,
         }
@@ -179,7 +180,16 @@ impl Driver {
         }
     }
 
-    fn perform(&mut self, effect: Effect, now: Instant) {
+    fn send(&mut self, rounds: Option<Rounds>, now: Instant) {
+        self.node.world.send(self.me.lane, &mut self.outgoing);
+        if self.held_until.take_if(|at| *at <= now + RIDE_EARLY).is_some() {
+            self.node.world.send_held();
+        } else if let Some(rounds) = rounds.filter(|_| self.outgoing.iter().any(|it| it.may_wait)) {
+            self.held_until.get_or_insert(now + rounds.wait_for_ride().to_duration());
+        }
+    }
+
+    fn perform(&mut self, effect: Effect, rounds: Option<Rounds>, now: Instant) {
         match effect {
             Effect::Reply { ticket, reply } => {
                 self.has_replied = true;
@@ -192,18 +202,14 @@ impl Driver {
                 self.engine.recycle(frame);
             }
             Effect::Send { to, frame, direct, ride } => {
-                let may_wait = self.engine.rounds().is_some_and(|(until, between)| match ride {
-                    Ride::None => false,
-                    Ride::AfterSync => tried!("ride", 3) & 1 > 0 && self.node.lanes.is_syncing(),
-                    Ride::NextRound => tried!("ride", 3) & 2 > 0 && until * 2 < between,
-                });
-                if may_wait && self.held_until.is_none() {
-                    self.held_until = self.engine.rounds().map(|it| self.began + it.0.to_duration());
-                }
+                let is_syncing = || self.node.lanes.is_syncing();
+                let may_wait = rounds.is_some_and(|it| it.has_ride(ride, is_syncing));
                 self.outgoing.push(Outgoing { to, frame, direct, may_wait })
             }
             Effect::Persist(batch) => {
-                self.node.lanes.lanes[usize::from(self.me.lane)].written.store(batch.number, Relaxed);
+                self.node.lanes.lanes[usize::from(self.me.lane)]
+                    .written
+                    .store(batch.number, Relaxed);
                 self.batches.push(batch)
             }
             Effect::Keep(nonces) => self.nonces.keep(nonces),

@@ -16,6 +16,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU8, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
+use meridian_api::{Spacing, pb};
 use meridian_engine::{Input, ProvedPast, Standing, Status};
 use meridian_model::{Endpoint, GroupId, NodeId, Overload, Refusal, Reply, Request, Topology};
 use meridian_store::Book;
@@ -179,6 +180,13 @@ impl Lanes {
         move |request| {
             let own = self.of_request(request);
             relief.filter(|&(lane, _)| lane == own).map_or(own, |(_, stand_in)| stand_in)
+        }
+    }
+
+    /// Notes a payer's batch, which may be a reason to keep rounds.
+    pub fn note_batch(&self, spacing: &mut Spacing, batch: &pb::Batch) {
+        if batch.items() > 0 && spacing.is_steady(batch.sent_micros, self.period.between_rounds()) {
+            self.crew.gauge.count_steady(batch.items());
         }
     }
 

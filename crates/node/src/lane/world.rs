@@ -23,6 +23,7 @@ pub trait World: Send + Sync {
     fn synced(&self);
 
     fn send(&self, from_lane: u16, frames: &mut [Outgoing]);
+    /// Sends the frames that are waiting for a ride.
     fn send_held(&self);
     fn count_drop(&self);
     /// Copies a checkpoint of `group`. `then` gets no book if that fails.

@@ -45,8 +45,8 @@ pub struct Link {
     queued: Mutex<Vec<u8>>,
     has_queued: Notify,
     /// One of them is not to wait for the link's turn.
-    hurried: AtomicBool,
-    /// A write is due even if no frame waits.
+    is_urgent: AtomicBool,
+    /// A write is due. Frames that may wait for a ride do not make it so.
     is_prompted: AtomicBool,
     hang_up: Notify,
     calls: mpsc::Sender<Connection>,
@@ -60,7 +60,7 @@ impl Link {
             peer,
             queued: Mutex::default(),
             has_queued: Notify::new(),
-            hurried: AtomicBool::new(false),
+            is_urgent: AtomicBool::new(false),
             is_prompted: AtomicBool::new(false),
             hang_up: Notify::new(),
             calls,
@@ -71,6 +71,7 @@ impl Link {
     }
 
     /// Returns how many it took. The rest are dropped, since too much is waiting already.
+    /// If they `may_wait`, they leave with the next write.
     pub fn queue(
         &self,
         frames: impl IntoIterator<Item = Frame<impl Deref<Target = [u8]>>>,
@@ -85,13 +86,10 @@ impl Link {
             frame.encode(&mut queued);
             (taken, is_urgent) = (taken + 1, is_urgent || frame.way.is_urgent);
         }
-        if may_wait {
-            return taken;
-        }
-        let is_first = !self.is_prompted.swap(true, Relaxed);
-        let hurries = is_urgent && !self.hurried.swap(true, Relaxed);
+        let hurries = is_urgent && !self.is_urgent.swap(true, Relaxed);
+        let prompts = !may_wait && !self.is_prompted.swap(true, Relaxed);
         drop(queued);
-        if is_first || hurries {
+        if prompts || hurries && self.is_prompted.load(Relaxed) {
             self.has_queued.notify_one();
         }
         taken
@@ -104,7 +102,6 @@ impl Link {
 
     pub fn send_held(&self) {
         if !self.queued.lock().is_empty() {
-            self.hurried.store(true, Relaxed);
             self.prompt();
         }
     }
@@ -185,7 +182,7 @@ impl Link {
 
     fn take_queued(&self, into: &mut Vec<u8>) {
         let mut queued = self.queued.lock();
-        self.hurried.store(false, Relaxed);
+        self.is_urgent.store(false, Relaxed);
         self.is_prompted.store(false, Relaxed);
         std::mem::swap(into, &mut queued);
     }
@@ -197,7 +194,7 @@ impl Link {
     }
 
     async fn wait_for_turn(&self, turn: Instant) {
-        while !self.hurried.load(Relaxed) && Instant::now() < turn {
+        while !self.is_urgent.load(Relaxed) && Instant::now() < turn {
             let _ = tokio::time::timeout_at(turn, self.has_queued.notified()).await;
         }
     }

@@ -16,6 +16,7 @@ mod link;
 mod tests;
 mod wire;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Deref;
 use std::sync::atomic::Ordering::Relaxed;
@@ -107,7 +108,7 @@ pub struct Transport {
     slots: Box<[Slot]>,
     router: Mutex<Router>,
     /// The links on which frames may be waiting for a ride.
-    holding: Mutex<std::collections::BTreeSet<NodeId>>,
+    holding: Mutex<BTreeSet<NodeId>>,
     receiver: Box<dyn Receiver>,
     wan: OnceLock<Arc<DelayLine<Frame>>>,
     injected_delay_micros: AtomicU64,
@@ -265,7 +266,11 @@ impl Transport {
         if may_wait {
             self.holding.lock().insert(next);
         }
-        if self.slot(next).cut_to.load(Relaxed) { 0 } else { self.link(next).queue(frames, may_wait) }
+        if self.slot(next).cut_to.load(Relaxed) {
+            0
+        } else {
+            self.link(next).queue(frames, may_wait)
+        }
     }
 
     pub fn send_held(self: &Arc<Self>) {

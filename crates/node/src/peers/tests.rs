@@ -147,6 +147,23 @@ fn until(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 #[test]
+fn a_frame_that_may_wait_leaves_before_the_next_or_when_it_is_sent_for() {
+    let [a, b] = pair(&Cluster::new(), Duration::ZERO);
+    a.reach(&b, "hello");
+    let hold = |payload: &str| {
+        let (to, frame) = (Endpoint { node: 1, lane: 2 }, payload.into());
+        a.transport.send(1, &mut [Outgoing { to, frame, direct: true, may_wait: true }]);
+    };
+    let next = || std::iter::repeat_with(|| b.next()).find(|it| it != "hello").unwrap();
+    hold("rider");
+    a.send(1, "prompt");
+    assert_eq!([next(), next()], ["rider", "prompt"]);
+    hold("alone");
+    a.transport.send_held();
+    assert_eq!(next(), "alone");
+}
+
+#[test]
 fn frames_of_any_size_arrive_in_order_with_their_endpoints() {
     let [a, b] = pair(&Cluster::new(), Duration::ZERO);
     assert_eq!(a.transport.connected_peers(), 0);

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, Stream, StreamExt};
-use meridian_api::{AnswersBuilder, Malformed, Transit, pb};
+use meridian_api::{AnswersBuilder, Malformed, Spacing, Transit, pb};
 use meridian_cluster::Role;
 use meridian_model::limits::{
     ITEM_BYTES, Limit, Metered, PAUSE_MAX, SMALL_READ_WALLETS, SUBMISSION_WEIGHT, UNANSWERED_ITEMS,
@@ -59,6 +59,7 @@ pub struct Exchange {
     charge: Charge,
     opened: Instant,
     transit: Transit,
+    spacing: Spacing,
     pinged: bool,
     has_paid: bool,
     /// Refusing costs time too. So a stream that has no transfers to hold up is not read for as long
@@ -130,6 +131,7 @@ impl Exchange {
             pass: None,
             opened: Instant::now(),
             transit: Transit::default(),
+            spacing: Spacing::default(),
             pinged: false,
             has_paid: false,
             pause: None,
@@ -168,6 +170,9 @@ impl Exchange {
                 break;
             }
             self.pinged |= batch.ping;
+            if self.caller.role != Role::Auditor {
+                self.caller.meters.lanes.note_batch(&mut self.spacing, &batch);
+            }
             items += batch.items().max(batch.wallets() / 4).max(columns / ITEM_BYTES).max(1);
             received.push(batch);
             if items >= DEALT_ITEMS_MAX || self.unanswered + items >= UNANSWERED_ITEMS {

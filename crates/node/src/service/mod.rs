@@ -57,7 +57,7 @@ use meters::Meters;
 use unary::Desk;
 
 use crate::Node;
-use crate::pace::spawn_runtime;
+use crate::pace::{spawn_for_callers, spawn_runtime};
 use crate::port::{self, Place};
 
 /// Decoding a request and encoding its answer is about a third of the work that a lane does for it.
@@ -87,18 +87,17 @@ struct Api {
 
 pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Result<()> {
     let acceptor = spawn_runtime("api-accept".into(), Default::default)?;
-    let paced = |name| {
-        let thread = crate::pace::spawn_resting(name, node.lanes.period.rest_for_callers());
-        thread.inspect(|it| drop(it.spawn(async { SERVES_CALLERS.set(true) })))
-    };
+    let mark = |thread: &Handle| drop(thread.spawn(async { SERVES_CALLERS.set(true) }));
     let under_way = Arc::default();
     let payers = (0..node.lanes.count().max(2)).map(|number| {
-        let thread = paced(format!("api-{number}"))?;
+        let thread =
+            spawn_for_callers(format!("api-{number}"), &node.lanes.period).inspect(mark)?;
         let desk = Desk::open(&thread, node.lanes.clone(), Arc::clone(&under_way));
         anyhow::Ok((Arc::new(thread), desk))
     });
-    let (payers_threads, auditors) =
-        (payers.collect::<Result<_, _>>()?, paced("api-audit".into())?);
+    let (payers_threads, period) = (payers.collect::<Result<_, _>>()?, node.lanes.period.clone());
+    let auditors =
+        spawn_runtime("api-audit".into(), move || period.get().client_pace()).inspect(mark)?;
     let _context = acceptor.enter();
     let reflection = || {
         tonic_reflection::server::Builder::configure()

@@ -74,6 +74,7 @@ pub struct Load {
     /// Whether the lane's own work fills a core, or the node's all of its cores.
     pub is_flat_out: bool,
     /// Whether enough requests come from callers that send them whether or not they have been answered.
+    /// The node then keeps [rounds](crate::batching::Rounds).
     pub is_steady: bool,
 }
 

@@ -18,7 +18,7 @@ use meridian_model::{
 use meridian_time::{Interval, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::ports::{Incarnations, Nonce, Serial};
+use crate::ports::{Incarnations, Nonce, Ride, Serial};
 pub use agreement::*;
 pub use batch::{Batch, Prepare, PrepareHead, Row, Stamped, StampedHead};
 pub use packed::{put, take};
@@ -536,11 +536,13 @@ impl Message {
         }
     }
 
+    /// No transfer of this round waits for those that may ride.
     #[inline]
-    pub fn ride(&self) -> crate::ports::Ride {
-        use crate::ports::Ride;
+    pub fn ride(&self) -> Ride {
         match self {
-            Self::Ledger { message: LedgerMessage::Commits(_), .. } | Self::Alive => Ride::NextRound,
+            Self::Ledger { message: LedgerMessage::Commits(_), .. } | Self::Alive => {
+                Ride::NextRound
+            }
             Self::Replica {
                 message: ReplicaMessage::TermConfirmed { round: ReadRound::Leader(_), .. },
                 ..

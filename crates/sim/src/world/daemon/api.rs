@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_api::{AnswersBuilder, Transit, pb};
+use meridian_api::{AnswersBuilder, Spacing, Transit, pb};
 use meridian_client::{Cause, Event};
 use meridian_engine::{RequestTime, Standing, TokenId};
 use meridian_model::{NodeId, NodeInfo, Reply, Request};
@@ -41,7 +41,7 @@ pub enum ToNode {
 pub struct Api {
     /// Each with the number of items that it has taken and not answered.
     open: BTreeMap<Stream, usize>,
-    transits: BTreeMap<Stream, Transit>,
+    transits: BTreeMap<Stream, (Transit, Spacing)>,
     threads: BTreeMap<u16, Work>,
 }
 
@@ -128,7 +128,9 @@ impl World {
                     }
                     took += costs.request * batch.items() as i64;
                     let read = self.counter(node);
-                    let transit = self.daemon(node).api.transits.entry(stream).or_default();
+                    let super::Daemon { api, crew, .. } = self.daemon(node);
+                    let (transit, spacing) = api.transits.entry(stream).or_default();
+                    crew.note_batch(spacing, &batch);
                     let sent = read - transit.of(batch.sent_micros, read);
                     let mut times =
                         batch.take_millis_left().zip(batch.take_seen()).map(|(left, seen)| {

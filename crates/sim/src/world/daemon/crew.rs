@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use meridian_api::{Spacing, pb};
 use meridian_engine::{Load, Percent, Period};
 use meridian_model::{Endpoint, NodeId, Request};
 use meridian_node::policy::{self, Planner, Relief, SOCKETS, WEIGHING, Worker};
@@ -25,6 +26,7 @@ pub struct Crew {
     width: u16,
     cores: u16,
     pub(super) period: Period,
+    pub(super) between_rounds: Option<Span>,
     weighing: Usage,
     gauging: Usage,
     /// By lane.
@@ -46,6 +48,7 @@ struct Usage {
     in_rounds: Span,
     in_long_rounds: Span,
     requests: usize,
+    steady_requests: usize,
 }
 
 impl Usage {
@@ -115,6 +118,12 @@ impl Crew {
         self.gauging.requests += request.weight();
     }
 
+    pub(super) fn note_batch(&mut self, spacing: &mut Spacing, batch: &pb::Batch) {
+        if batch.items() > 0 && spacing.is_steady(batch.sent_micros, self.between_rounds) {
+            self.gauging.steady_requests += batch.items();
+        }
+    }
+
     /// The lane that takes the clients of `lane`, which is itself unless it has too much to do.
     pub(super) fn stand_in_for(&self, lane: u16, batch: usize) -> u16 {
         let relief = self.relief.filter(|relief| relief.lane == usize::from(lane));
@@ -143,7 +152,10 @@ impl Crew {
         let of_node = Load {
             wanted: 0,
             is_flat_out: false,
-            is_steady: false,
+            is_steady: policy::is_steady(
+                self.loads[0].is_steady,
+                usage.steady_requests as f64 / seconds,
+            ),
             withheld: percent(withheld),
             node: percent(wanted / seconds),
             requests_per_s: (usage.requests as f64 / self.loads.len() as f64 / seconds) as u32,

@@ -4,33 +4,46 @@
 //! packets and wake-ups elsewhere. So a busy thread sleeps out the rest of its pace while work
 //! gathers, and nobody needs to wake it. A token bucket tells busy from idle: a thread that has
 //! been quiet may take [`BURST`] turns at once, which is enough to see a lone transfer through.
+//!
+//! While the node keeps rounds, a thread that serves payers can do better: see [`callers`].
+
+mod callers;
 
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use meridian_engine::Period;
+use meridian_engine::{Period, Rounds};
 use meridian_time::Span;
 use meridian_timekeeper::precise::tighten_timers;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
+
+use callers::Bell;
+pub use callers::spawn_for_callers;
 
 /// Turns that a rested thread takes without waiting.
 const BURST: u32 = 16;
+/// Lanes differ by less than this on when a round starts.
+const ROUND_JITTER_NANOS: u64 = 20_000;
 
 static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
-/// The period that the node's lanes last had, for the threads that serve them all.
+/// The period and the rounds that the node's lanes last had, for the threads that serve them all.
 #[derive(Clone, Default)]
 pub struct SharedPeriod(Arc<Shared>);
 
+/// In nanoseconds.
 #[derive(Default)]
 struct Shared {
     period: AtomicI64,
-    round_at: AtomicI64,
+    /// Zero unless the node keeps rounds.
     between_rounds: AtomicI64,
-    api_threads: Mutex<Vec<std::thread::Thread>>,
+    /// From [`ORIGIN`] to the start of a recent or the next round.
+    round_at: AtomicI64,
+    bells: Mutex<Vec<Arc<Bell>>>,
 }
 
 impl SharedPeriod {
@@ -38,55 +51,41 @@ impl SharedPeriod {
         Period(Span::from_nanos(self.0.period.load(Relaxed)))
     }
 
-    /// It seldom changes, and a store at every turn would take the line from the readers' caches.
-    pub fn set(&self, period: Period, now: Instant, rounds: Option<(Span, Span)>) {
-        if self.get() != period {
-            self.0.period.store(period.0.as_nanos(), Relaxed);
-        }
-        let (until, between) = rounds.unwrap_or_default();
-        if self.0.between_rounds.load(Relaxed) != between.as_nanos() {
-            self.0.between_rounds.store(between.as_nanos(), Relaxed);
-        }
-        let at = (now - *ORIGIN).as_nanos() as i64 + until.as_nanos();
-        if rounds.is_some() && at.abs_diff(self.0.round_at.load(Relaxed)) > 20_000 {
-            self.0.round_at.store(at, Relaxed);
-        }
+    pub fn between_rounds(&self) -> Option<Span> {
+        Some(Span::from_nanos(self.0.between_rounds.load(Relaxed))).filter(|&it| it > Span::ZERO)
     }
 
-    /// The time until `lead` before the next of so many equal parts of a round.
-    fn until(&self, parts: i64, lead: i64) -> Option<Duration> {
-        let step = self.0.between_rounds.load(Relaxed).checked_div(parts)?;
-        let at = self.0.round_at.load(Relaxed) - lead;
-        Some(Duration::from_nanos((at - ORIGIN.elapsed().as_nanos() as i64).checked_rem_euclid(step)? as u64))
-    }
-
-    pub fn ring_api_threads(&self) {
-        if self.0.between_rounds.load(Relaxed) > 0 {
-            self.0.api_threads.lock().iter().for_each(std::thread::Thread::unpark);
-        }
-    }
-
-    pub fn rest_for_peers(&self) -> impl FnMut() + use<> {
-        let (this, mut pacer) = (self.clone(), Pacer::default());
-        move || match this.until(meridian_engine::tried!("slots", 0), -5_000) {
-            Some(wait) => std::thread::sleep(wait),
-            None => pacer.rest(this.get().pace().to_duration()),
-        }
-    }
-
-    pub fn rest_for_callers(&self) -> impl FnMut() + use<> {
-        let (this, mut pacer, mut is_listed) = (self.clone(), Pacer::default(), false);
-        move || {
-            if !std::mem::replace(&mut is_listed, true) {
-                this.0.api_threads.lock().push(std::thread::current());
+    /// They seldom change, and a store at every turn would take the line from the readers' caches.
+    pub fn set(&self, period: Period, rounds: Option<Rounds>, now: Instant) {
+        let update = |shared: &AtomicI64, span: Span, tolerance| {
+            if shared.load(Relaxed).abs_diff(span.as_nanos()) > tolerance {
+                shared.store(span.as_nanos(), Relaxed);
             }
-            let lead = meridian_engine::tried!("lead", 250);
-            match this.until(i64::from(lead > 0), lead * 1_000) {
-                Some(wait) => std::thread::park_timeout(wait),
-                None => pacer.rest(this.get().client_pace().to_duration()),
-            }
+        };
+        update(&self.0.period, period.0, 0);
+        if let Some(rounds) = rounds {
+            let at = Span::from(now - *ORIGIN) + rounds.until_next;
+            update(&self.0.round_at, at, ROUND_JITTER_NANOS);
+        }
+        update(&self.0.between_rounds, rounds.map_or(Span::ZERO, |it| it.between), 0);
+    }
+
+    fn rounds(&self) -> Option<Rounds> {
+        let between = self.between_rounds()?;
+        let until = self.0.round_at.load(Relaxed) - Span::from(ORIGIN.elapsed()).as_nanos();
+        Some(Rounds { until_next: Span::from_nanos(until.rem_euclid(between.as_nanos())), between })
+    }
+
+    /// To be called after replies have been handed to the threads that serve callers.
+    pub fn ring_for_replies(&self) {
+        if self.between_rounds().is_some() {
+            self.0.bells.lock().iter().for_each(|bell| bell.ring());
         }
     }
+}
+
+pub fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 #[derive(Default)]
@@ -112,14 +111,13 @@ pub fn spawn_runtime(
     name: String,
     pace: impl Fn() -> Span + Send + Sync + 'static,
 ) -> std::io::Result<Handle> {
-    let mut pacer = Pacer::default();
-    spawn_resting(name, move || pacer.rest(pace().to_duration()))
+    let pacer = Mutex::new(Pacer::default());
+    let rest = move || pacer.lock().rest(pace().to_duration());
+    run_on_thread(name, Builder::new_current_thread().on_thread_park(rest))
 }
 
-pub fn spawn_resting(name: String, rest: impl FnMut() + Send + 'static) -> std::io::Result<Handle> {
-    let rest = Mutex::new(rest);
-    let rest = move || rest.lock()();
-    let runtime = Builder::new_current_thread().enable_all().on_thread_park(rest).build()?;
+fn run_on_thread(name: String, builder: &mut Builder) -> std::io::Result<Handle> {
+    let runtime = builder.enable_all().build()?;
     let handle = runtime.handle().clone();
     std::thread::Builder::new().name(name).spawn(move || {
         tighten_timers();
