@@ -6,7 +6,8 @@
 use std::mem;
 
 use meridian_model::{
-    Failure, Invalid, Leg, Outcome, ReadAt, Reason, Reply, Request, Transfer, Verdict, WalletId,
+    Conditions, Failure, Invalid, Leg, Outcome, ReadAt, Reason, Reply, Request, SmallRequest,
+    Transfer, Verdict, WalletId,
 };
 use meridian_time::{Span, Timestamp};
 
@@ -29,11 +30,27 @@ fn put_sparse<T: Default>(column: &mut Vec<T>, index: usize, value: T) {
     column.push(value);
 }
 
-/// Takes such a column out, with an entry for each item.
-fn filled<T: Default>(column: Option<&mut Vec<T>>, items: usize) -> std::vec::IntoIter<T> {
-    let mut column = column.map(mem::take).unwrap_or_default();
-    column.resize_with(items, T::default);
-    column.into_iter()
+#[inline(always)]
+fn conditions_at(millis_left: &[u32], seen: &[i64], index: usize) -> Conditions {
+    let seen = Timestamp::from_nanos(seen.get(index).copied().unwrap_or(0));
+    Conditions { millis_left: millis_left.get(index).copied().unwrap_or(0), seen }
+}
+
+/// Takes the items of a batch, each with its tag.
+pub trait Items {
+    fn small(&mut self, tag: u64, request: SmallRequest, conditions: Conditions);
+    /// A [`Request::Transfer`], a [`Request::Balances`], or why it is invalid, which is then its answer.
+    fn other(&mut self, tag: u64, request: Result<Request, Invalid>, conditions: Conditions);
+}
+
+impl<F: FnMut(u64, Result<Request, Invalid>, Conditions)> Items for F {
+    fn small(&mut self, tag: u64, request: SmallRequest, conditions: Conditions) {
+        self(tag, Ok(request.into()), conditions)
+    }
+
+    fn other(&mut self, tag: u64, request: Result<Request, Invalid>, conditions: Conditions) {
+        self(tag, request, conditions)
+    }
 }
 
 fn millis(left: Span) -> u32 {
@@ -118,30 +135,12 @@ impl pb::Batch {
         put_sparse(&mut columns.millis_left, columns.tags.len() - 1, millis(left));
     }
 
-    /// One for each item, in the order of [`Self::for_each_request`]. Zero means no deadline.
-    pub fn take_millis_left(&mut self) -> impl Iterator<Item = u32> + use<> {
-        let (transfers, reads) = self.counts();
-        filled(self.transfers.as_mut().map(|it| &mut it.millis_left), transfers)
-            .chain(filled(self.reads.as_mut().map(|it| &mut it.millis_left), reads))
-            .chain(Vec::from_iter(self.operations.iter().map(|it| it.millis_left)))
-    }
-
     /// Gives every item that has been pushed the highest timestamp that its caller has seen.
     pub fn set_seen(&mut self, seen: Timestamp) {
         self.transfers.iter_mut().for_each(|it| it.seen = vec![seen.as_nanos(); it.tags.len()]);
         self.reads.iter_mut().for_each(|it| it.seen = vec![seen.as_nanos(); it.tags.len()]);
         let operations = self.operations.iter_mut().flat_map(|it| &mut it.operation);
         operations.for_each(|it| it.seen = seen.as_nanos());
-    }
-
-    /// As [`Self::take_millis_left`].
-    pub fn take_seen(&mut self) -> impl Iterator<Item = Timestamp> + use<> {
-        let (transfers, reads) = self.counts();
-        let seen = |it: &pb::BatchedOperation| it.operation.as_ref().map_or(0, |it| it.seen);
-        filled(self.transfers.as_mut().map(|it| &mut it.seen), transfers)
-            .chain(filled(self.reads.as_mut().map(|it| &mut it.seen), reads))
-            .chain(Vec::from_iter(self.operations.iter().map(seen)))
-            .map(Timestamp::from_nanos)
     }
 
     /// The numbers of transfers and of reads.
@@ -209,24 +208,28 @@ impl pb::Batch {
         self.reads.iter().try_for_each(pb::ReadColumns::check)
     }
 
-    /// Gives each item to `each` with its tag: a [`Request::Transfer`], a [`Request::Balances`],
-    /// or why it is invalid, which is then its answer. If [`Self::check`] fails, none is given.
+    /// If [`Self::check`] fails, no item is given.
+    #[inline]
+    pub fn give_to(self, items: &mut impl Items) -> Result<(), Malformed> {
+        self.check()?;
+        self.transfers.into_iter().for_each(|it| it.give_to(items));
+        self.reads.iter().for_each(|it| it.give_to(items));
+        for pb::BatchedOperation { tag, operation, millis_left } in self.operations {
+            let operation = operation.unwrap_or_default();
+            let conditions =
+                Conditions { millis_left, seen: Timestamp::from_nanos(operation.seen) };
+            let transfer = Transfer::try_from(operation).map_err(Invalid::from);
+            items.other(tag, transfer.map(Request::Transfer), conditions);
+        }
+        Ok(())
+    }
+
+    /// The same, with each as in [`Items::other`] and without its conditions.
     pub fn for_each_request(
         self,
         mut each: impl FnMut(u64, Result<Request, Invalid>),
     ) -> Result<(), Malformed> {
-        self.check()?;
-        let (transfers, reads) =
-            (self.transfers.unwrap_or_default(), self.reads.unwrap_or_default());
-        transfers.for_each(|tag, transfer| each(tag, transfer.map(Request::Transfer)));
-        for (index, wallets) in lists(&reads.wallet_counts, &reads.wallets).enumerate() {
-            each(reads.tags[index], reads.at(index).and_then(|at| read_request(wallets, at)));
-        }
-        for pb::BatchedOperation { tag, operation, .. } in self.operations {
-            let transfer = Transfer::try_from(operation.unwrap_or_default());
-            each(tag, transfer.map(Request::Transfer).map_err(Invalid::from));
-        }
-        Ok(())
+        self.give_to(&mut |tag, request, _| each(tag, request))
     }
 }
 
@@ -241,7 +244,7 @@ impl pb::TransferColumns {
         agree.then_some(()).ok_or(Malformed("the transfer columns differ in length"))
     }
 
-    fn for_each(self, mut each: impl FnMut(u64, Result<Transfer, Invalid>)) {
+    fn give_to(self, items: &mut impl Items) {
         let mut references = self.references.into_iter();
         let legs =
             lists(&self.leg_counts, &self.wallets).zip(lists(&self.leg_counts, &self.changes));
@@ -252,7 +255,8 @@ impl pb::TransferColumns {
             let reference = references.next().unwrap_or_default().into();
             let transfer = optional_currency(self.currencies.get(index).map_or("", String::as_str))
                 .and_then(|currency| Transfer::new(id, owner, legs.collect(), currency, reference));
-            each(self.tags[index], transfer);
+            let conditions = conditions_at(&self.millis_left, &self.seen, index);
+            items.other(self.tags[index], transfer.map(Request::Transfer), conditions);
         }
     }
 }
@@ -267,6 +271,21 @@ impl pb::ReadColumns {
         agree.then_some(()).ok_or(Malformed("the read columns differ in length"))
     }
 
+    #[inline]
+    fn give_to(&self, items: &mut impl Items) {
+        for (index, (&tag, wallets)) in
+            self.tags.iter().zip(lists(&self.wallet_counts, &self.wallets)).enumerate()
+        {
+            let (at, conditions) =
+                (self.at(index), conditions_at(&self.millis_left, &self.seen, index));
+            match at.ok().and_then(|at| SmallRequest::read(wallets, at)) {
+                Some(read) => items.small(tag, read, conditions),
+                None => items.other(tag, at.and_then(|at| read_request(wallets, at)), conditions),
+            }
+        }
+    }
+
+    #[inline(always)]
     fn at(&self, index: usize) -> Result<ReadAt, Invalid> {
         let Some(&kind) = self.at_kinds.get(index) else { return Ok(ReadAt::Strong) };
         Ok(pb::ReadAt { kind, nanos: self.at_nanos[index] }.try_into()?)
@@ -291,6 +310,7 @@ impl AnswersBuilder {
 
     /// # Panics
     /// If `reply` is not one that a transfer or a read of balances can get.
+    #[inline]
     pub fn push(&mut self, tag: u64, reply: Reply) {
         let (answers, room) = (&mut self.answers, self.room);
         self.bytes += ITEM_BYTES;
@@ -325,7 +345,7 @@ impl AnswersBuilder {
                 columns.tags.push(tag);
                 columns.timestamps.push(timestamp.as_nanos());
                 columns.counts.push(balances.len() as u32);
-                columns.balances.extend_from_slice(&balances);
+                balances.iter().for_each(|&it| columns.balances.push(it));
                 self.bytes += 8 * balances.len();
             }
             Reply::Failed(failure) => match answers.failed.last_mut() {
@@ -347,6 +367,7 @@ impl AnswersBuilder {
     }
 
     /// Whether it should be sent before another reply is added.
+    #[inline]
     pub fn is_full(&self) -> bool {
         self.bytes >= MESSAGE_BYTES_FULL
     }

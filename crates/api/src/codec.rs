@@ -3,7 +3,7 @@
 //! Two bytes on the wire are an empty leg or an empty string, which take 16 and 24 in memory. A
 //! message with more of them than a valid one can have gets its answer without being decoded.
 //!
-//! It also measures the columns of the stream's messages, since growing them would cost more than decoding.
+//! The stream's [columns](crate::columns) are read and written whole.
 
 use std::any::{Any, TypeId};
 use std::marker::PhantomData;
@@ -13,10 +13,9 @@ use prost::Message;
 use prost::bytes::Buf;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use tonic::Status;
-use tonic::codec::{DecodeBuf, Decoder};
-use tonic_prost::ProstEncoder;
+use tonic::codec::{DecodeBuf, Decoder, EncodeBuf, Encoder};
 
-use crate::{BATCH_OPERATION_LEGS_MAX, BATCH_OPERATIONS_MAX, Malformed, pb, status_of};
+use crate::{BATCH_OPERATION_LEGS_MAX, BATCH_OPERATIONS_MAX, Malformed, columns, pb, status_of};
 
 /// The numbers of the fields `Transfer.legs` and `Batch.transfers`, and of the latter's two
 /// columns of strings.
@@ -28,10 +27,6 @@ const OPERATIONS: u32 = 5;
 const OPERATION: u32 = 2;
 const KINDS_WITH_LEGS: [u32; 3] = [3, 4, 5];
 const OPERATION_LEGS: u32 = 1;
-/// Likewise `Batch.reads`, `Answers.confirmed` and `Answers.balances`.
-const READS: u32 = 2;
-const CONFIRMED: u32 = 1;
-const BALANCES: u32 = 4;
 /// A transfer in a batch has at least a tag, an id and a count of legs.
 const TRANSFER_BYTES_MIN: usize = 25;
 
@@ -46,15 +41,29 @@ impl<T, U> Default for Codec<T, U> {
 impl<T: Message + 'static, U: Message + Default + 'static> tonic::codec::Codec for Codec<T, U> {
     type Encode = T;
     type Decode = U;
-    type Encoder = ProstEncoder<T>;
+    type Encoder = Writing<T>;
     type Decoder = Counting<U>;
 
     fn encoder(&mut self) -> Self::Encoder {
-        ProstEncoder::new(Default::default())
+        Writing(PhantomData)
     }
 
     fn decoder(&mut self) -> Self::Decoder {
         Counting(PhantomData)
+    }
+}
+
+pub struct Writing<T>(PhantomData<T>);
+
+impl<T: Message + 'static> Encoder for Writing<T> {
+    type Item = T;
+    type Error = Status;
+
+    fn encode(&mut self, mut message: T, out: &mut EncodeBuf) -> Result<(), Status> {
+        if let Some(answers) = (&mut message as &mut dyn Any).downcast_mut() {
+            columns::put_usual(answers, out);
+        }
+        message.encode(out).map_err(|error| Status::internal(error.to_string()))
     }
 }
 
@@ -67,67 +76,11 @@ impl<U: Message + Default + 'static> Decoder for Counting<U> {
     fn decode(&mut self, message: &mut DecodeBuf) -> Result<Option<U>, Status> {
         check::<U>(message.chunk())?;
         let mut decoded = U::default();
-        reserve_columns(&mut decoded, message.chunk());
-        decoded.merge(message).map_err(|error| Status::internal(error.to_string()))?;
+        let read = columns::merge(&mut decoded, message.chunk())
+            .unwrap_or_else(|| decoded.merge(message.chunk()));
+        read.map_err(|error| Status::internal(error.to_string()))?;
+        message.advance(message.remaining());
         Ok(Some(decoded))
-    }
-}
-
-/// The bytes of each column of a message, by the number of its field. The first has the tags.
-struct ColumnSizes([usize; 12]);
-
-impl ColumnSizes {
-    fn of(message: &[u8], field: u32) -> Option<Self> {
-        let (columns, mut sizes) = (fields(message).find(|it| it.0 == field)?.1, [0; _]);
-        for (number, bytes) in fields(columns) {
-            if let Some(size) = sizes.get_mut(number as usize) {
-                *size += bytes.len();
-            }
-        }
-        Some(Self(sizes))
-    }
-
-    fn fixed<T>(&self, field: usize) -> Vec<T> {
-        Vec::with_capacity(self.0[field] / size_of::<T>())
-    }
-
-    /// For a column that has at most one number for each tag.
-    fn varints(&self, field: usize) -> Vec<u32> {
-        Vec::with_capacity(self.0[field].min(self.0[1] / size_of::<u64>()))
-    }
-}
-
-fn reserve_columns(empty: &mut dyn Any, message: &[u8]) {
-    if let Some(batch) = empty.downcast_mut::<pb::Batch>() {
-        batch.transfers = ColumnSizes::of(message, TRANSFERS).map(|sizes| pb::TransferColumns {
-            tags: sizes.fixed(1),
-            id_high: sizes.fixed(2),
-            id_low: sizes.fixed(3),
-            owners: sizes.fixed(4),
-            leg_counts: sizes.varints(5),
-            wallets: sizes.fixed(6),
-            changes: sizes.fixed(7),
-            millis_left: sizes.varints(10),
-            seen: sizes.fixed(11),
-            ..Default::default()
-        });
-        batch.reads = ColumnSizes::of(message, READS).map(|sizes| pb::ReadColumns {
-            tags: sizes.fixed(1),
-            wallet_counts: sizes.varints(2),
-            wallets: sizes.fixed(3),
-            millis_left: sizes.varints(6),
-            seen: sizes.fixed(7),
-            ..Default::default()
-        });
-    } else if let Some(answers) = empty.downcast_mut::<pb::Answers>() {
-        answers.confirmed = ColumnSizes::of(message, CONFIRMED)
-            .map(|sizes| pb::ConfirmedColumns { tags: sizes.fixed(1), timestamps: sizes.fixed(2) });
-        answers.balances = ColumnSizes::of(message, BALANCES).map(|sizes| pb::BalanceColumns {
-            tags: sizes.fixed(1),
-            timestamps: sizes.fixed(2),
-            counts: sizes.varints(3),
-            balances: sizes.fixed(4),
-        });
     }
 }
 
@@ -191,19 +144,6 @@ mod tests {
 
     use super::*;
     use crate::failure_of;
-
-    #[test]
-    fn columns_are_decoded_into_just_the_room_that_they_need() {
-        let mut sent = pb::Batch::default();
-        (0..37).for_each(|tag| sent.push_read(tag, &[1, 2, 3], meridian_model::ReadAt::Strong));
-        let (bytes, mut decoded) = (sent.encode_to_vec(), pb::Batch::default());
-        reserve_columns(&mut decoded, &bytes);
-        decoded.merge(&bytes[..]).unwrap();
-        assert_eq!(decoded, sent);
-        let pb::ReadColumns { tags, wallet_counts, wallets, seen, .. } = decoded.reads.unwrap();
-        let room = [tags.capacity(), wallet_counts.capacity(), wallets.capacity(), seen.capacity()];
-        assert_eq!(room, [37, 37, 111, 0]);
-    }
 
     #[test]
     fn legs_are_counted_before_they_are_decoded() {

@@ -7,6 +7,7 @@
 mod batch;
 mod calls;
 mod codec;
+mod columns;
 mod cursor;
 mod failure;
 mod feed;
@@ -17,7 +18,7 @@ mod spacing;
 mod token;
 mod transit;
 
-pub use batch::AnswersBuilder;
+pub use batch::{AnswersBuilder, Items};
 pub use calls::check_unit;
 #[doc(hidden)]
 pub use codec::Codec;

@@ -76,6 +76,11 @@ impl<D: Disk> Engine<D> {
         self.lane.turn.removed.push(safeguard);
     }
 
+    #[cfg(feature = "sabotage")]
+    pub fn unpack_at_random(&mut self, percent: u32) {
+        self.lane.turn.unpacking = percent;
+    }
+
     /// None unless it leads the group, and has such a transfer under way.
     #[cfg(feature = "sabotage")]
     pub fn flip_bit(
@@ -257,7 +262,7 @@ impl<D: Disk> Engine<D> {
             has_requests |= matches!(input, Input::Requests(_));
             match input {
                 Input::Requests(requests) if !starts && !requests.has_heavy => {
-                    self.waiting += requests.requests.len();
+                    self.waiting += requests.count();
                     self.next_batch.push(requests)
                 }
                 input => self.take(input),
@@ -277,7 +282,8 @@ impl<D: Disk> Engine<D> {
         while let Some(requests) = rest.next() {
             if let Some(next) = rest.as_slice().first() {
                 prefetch_all(&next.requests);
-                prefetch_all(&next.times);
+                prefetch_all(&next.conditions);
+                next.small.prefetch();
             }
             self.take_requests(requests);
         }
@@ -285,9 +291,15 @@ impl<D: Disk> Engine<D> {
         self.next_batch = batch;
     }
 
-    fn take_requests(&mut self, Requests { first_ticket, requests, times, .. }: Requests) {
-        for (at, request) in requests.into_iter().enumerate() {
-            self.front.accept(&mut self.lane, first_ticket + at as Ticket, request, times[at]);
+    fn take_requests(&mut self, mut requests: Requests) {
+        let mut ticket = requests.first_ticket;
+        for (request, conditions) in requests.small.iter() {
+            self.front.accept_small(&mut self.lane, ticket, request, requests.time_of(conditions));
+            ticket += 1;
+        }
+        for (at, request) in std::mem::take(&mut requests.requests).into_iter().enumerate() {
+            let time = requests.time_of(requests.conditions.get(at).copied().unwrap_or_default());
+            self.front.accept(&mut self.lane, ticket + at as Ticket, request, time);
             // While its messages are still in the cache.
             if self.lane.peers.inbox.len() >= PREFETCH_BATCH {
                 self.empty_inbox();
@@ -486,6 +498,7 @@ impl<D: Disk> Engine<D> {
             while self.front.admit_queued(&mut self.lane, PREFETCH_BATCH) {
                 self.empty_inbox();
             }
+            self.front.close_all_reads(&mut self.lane);
             self.groups.each_dirty(|group| group.wake(&mut self.lane));
             if self.lane.peers.inbox.is_empty() {
                 break;

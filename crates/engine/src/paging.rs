@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::ports::{Disk, Paged, PagingIn, Read};
-use meridian_protocol::wire::{Answer, LedgerMessage, Query, ReadMode};
+use meridian_protocol::wire::{Answer, LedgerMessage, Query, ReadMode, Slice};
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Span};
 
@@ -61,7 +61,9 @@ fn read_of(message: &LedgerMessage) -> Option<Read<'_>> {
             }
             Query::Lookup(identity) | Query::Reference(identity) => Read::Decision(*identity),
             Query::Balances { wallets, how: ReadMode::States } => Read::States(wallets, *stamp),
-            Query::Balances { wallets, .. } => Read::Balances(wallets, *stamp),
+            Query::Balances { wallets, .. } | Query::Slice(Slice { wallets, .. }) => {
+                Read::Balances(wallets, *stamp)
+            }
             // A page is read later, as a bulk read.
             Query::Scan { .. } | Query::Open { .. } | Query::Newest(_) => return None,
         },

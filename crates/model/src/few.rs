@@ -47,6 +47,13 @@ impl<T: Copy> FromIterator<T> for Few<T> {
     }
 }
 
+impl<T> From<Vec<T>> for Few<T> {
+    #[inline]
+    fn from(items: Vec<T>) -> Self {
+        Self(SmallVec::from_vec(items))
+    }
+}
+
 impl<T: Copy> Clone for Few<T> {
     #[inline(always)]
     fn clone(&self) -> Self {

@@ -15,6 +15,7 @@ mod prefetch;
 mod quorums;
 mod request;
 mod settings;
+mod small;
 mod topology;
 mod transfer;
 mod write_off;
@@ -33,6 +34,7 @@ pub use prefetch::{
 pub use quorums::Quorums;
 pub use request::*;
 pub use settings::*;
+pub use small::*;
 pub use topology::*;
 pub use transfer::*;
 pub use write_off::*;

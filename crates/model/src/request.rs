@@ -47,6 +47,22 @@ pub enum Request {
 }
 
 impl Request {
+    /// The wallet whose group is asked, or the first of them.
+    #[inline]
+    pub fn first_wallet(&self) -> Option<WalletId> {
+        match self {
+            Self::Transfer(transfer) => Some(transfer.identity.owner),
+            Self::Balances { wallets, .. }
+            | Self::Wallets { wallets, .. }
+            | Self::Settled { wallets } => wallets.first().copied(),
+            Self::Open { wallets, .. } => wallets.first().copied(),
+            Self::Lookup(identity) | Self::Find(identity) | Self::Reference(identity) => {
+                Some(identity.owner)
+            }
+            Self::Scan { .. } | Self::Now => None,
+        }
+    }
+
     #[inline]
     pub fn is_strong_read(&self) -> bool {
         matches!(self, Self::Balances { at: ReadAt::Strong, .. })

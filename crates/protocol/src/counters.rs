@@ -242,10 +242,12 @@ counters! {
     read_rounds
     /// Confirmations of a leader's term that a front in another region began.
     front_rounds
-    /// Reads that shared another's question to a leader.
+    /// Wallets of reads that shared another read's question to a leader.
     reads_shared
     /// Reads that waited at a leader, as for an open Prepare.
     reads_blocked
+    /// Wallets that left their slice at a leader, and were read singly.
+    reads_unpacked
     /// Reads made again at a higher timestamp, to include a commit or an opening.
     reads_moved_up
     /// Unblocked reads moved to below an open Prepare.

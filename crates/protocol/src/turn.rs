@@ -54,6 +54,9 @@ pub struct Turn {
     pub counters: Counters,
     #[cfg(feature = "sabotage")]
     pub removed: Vec<Safeguard>,
+    /// The chance in percent of [`Self::unpacks_at_random`].
+    #[cfg(feature = "sabotage")]
+    pub unpacking: u32,
 }
 
 impl Turn {
@@ -81,6 +84,8 @@ impl Turn {
             counters: Counters::default(),
             #[cfg(feature = "sabotage")]
             removed: vec![],
+            #[cfg(feature = "sabotage")]
+            unpacking: 0,
             rng,
             config,
         }
@@ -119,6 +124,16 @@ impl Turn {
     #[cfg(not(feature = "sabotage"))]
     pub fn keeps(&self, _: Safeguard) -> bool {
         true
+    }
+
+    /// Whether rows that could stay in their columns are to take the path for single ones. So the simulator tries both.
+    #[inline(always)]
+    pub fn unpacks_at_random(&mut self) -> bool {
+        #[cfg(feature = "sabotage")]
+        if self.unpacking > 0 {
+            return rand::Rng::random_ratio(&mut self.rng, self.unpacking, 100);
+        }
+        false
     }
 
     /// `None` for a node that a newer cluster file than ours has added.

@@ -29,10 +29,12 @@ macro_rules! nanoseconds {
             pub const ZERO: Self = Self(0);
             pub const MAX: Self = Self(i64::MAX);
 
+            #[inline]
             pub const fn from_nanos(nanos: i64) -> Self {
                 Self(nanos)
             }
 
+            #[inline]
             pub const fn as_nanos(self) -> i64 {
                 self.0
             }
@@ -41,12 +43,14 @@ macro_rules! nanoseconds {
         // Arithmetic saturates: values come from the network and from broken clocks.
         impl Add<Span> for $name {
             type Output = Self;
+            #[inline]
             fn add(self, span: Span) -> Self {
                 Self(self.0.saturating_add(span.0))
             }
         }
 
         impl AddAssign<Span> for $name {
+            #[inline]
             fn add_assign(&mut self, span: Span) {
                 *self = *self + span;
             }
@@ -54,6 +58,7 @@ macro_rules! nanoseconds {
 
         impl Sub<Span> for $name {
             type Output = Self;
+            #[inline]
             fn sub(self, span: Span) -> Self {
                 Self(self.0.saturating_sub(span.0))
             }
@@ -76,6 +81,7 @@ nanoseconds! {
 
 impl Sub for Timestamp {
     type Output = Span;
+    #[inline]
     fn sub(self, earlier: Self) -> Span {
         Span(self.0.saturating_sub(earlier.0))
     }
@@ -83,6 +89,7 @@ impl Sub for Timestamp {
 
 impl Sub for Monotonic {
     type Output = Span;
+    #[inline]
     fn sub(self, earlier: Self) -> Span {
         Span(self.0.saturating_sub(earlier.0))
     }
@@ -90,6 +97,7 @@ impl Sub for Monotonic {
 
 impl Mul<i64> for Span {
     type Output = Span;
+    #[inline]
     fn mul(self, factor: i64) -> Span {
         Span(self.0.saturating_mul(factor))
     }
@@ -98,18 +106,22 @@ impl Mul<i64> for Span {
 impl Span {
     pub const NANOSECOND: Span = Span(1);
 
+    #[inline]
     pub const fn from_micros(micros: i64) -> Self {
         Self(micros.saturating_mul(1_000))
     }
 
+    #[inline]
     pub const fn from_millis(millis: i64) -> Self {
         Self(millis.saturating_mul(1_000_000))
     }
 
+    #[inline]
     pub const fn from_secs(secs: i64) -> Self {
         Self(secs.saturating_mul(1_000_000_000))
     }
 
+    #[inline]
     pub const fn as_micros(self) -> i64 {
         self.0 / 1_000
     }

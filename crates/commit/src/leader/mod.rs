@@ -197,6 +197,7 @@ impl Leadership {
         self.coordinator.is_busy()
             || self.participant.is_busy()
             || self.reads.blocked.len() + self.batch.len() > 0
+            || self.reads.slices.are_blocked()
             || self.escrow.has_alarms()
             || !self.turns.is_empty()
     }
@@ -334,6 +335,7 @@ impl<B: Book> Leader<'_, B> {
                     {
                         self.look_up_marked(caller, &marked)
                     }
+                    Query::Slice(slice) => self.read_slice(caller, stamp, slice),
                     read => self.read(caller, stamp, read),
                 }
             }
@@ -489,6 +491,7 @@ impl<B: Book> Leader<'_, B> {
             self.expire_parked();
             self.leadership.sweep_planning(self.lane.turn.now);
             self.leadership.sweep_reservations(self.lane.turn.now);
+            self.age_slices();
             self.leadership.reads.blocked.mark_all_dirty();
             self.leadership.reads.are_dirty = true;
             let needed = std::mem::take(&mut self.leadership.most_under_way);
@@ -512,6 +515,7 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.log(&Record::CutLease { end: self.leadership.floor });
         let mut fronts: Vec<Endpoint> = self.leadership.reads.blocked.fronts().collect();
         fronts.extend(self.leadership.reads.unconfirmed.fronts());
+        fronts.extend(self.leadership.reads.slices.fronts());
         fronts.extend(self.leadership.coordinator.transfers.fronts());
         fronts.extend(self.leadership.coordinator.attempts.fronts());
         fronts.extend(self.leadership.participant.remote_attempts.coordinators());

@@ -5,10 +5,10 @@ use meridian_model::{Endpoint, GroupId, ReadAt, Request};
 use meridian_protocol::ports::TokenId;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{LedgerMessage, Message, Query, TokenTag};
-use meridian_time::Span;
+use meridian_time::{Monotonic, Span};
 
 use super::calls::{Call, Part, Stage};
-use super::sharing::{Question, Sharing};
+use super::rounds::Rounds;
 use crate::lane::Lane;
 
 /// A transfer that lost to an older one soon wins, so it backs off only after this many tries.
@@ -16,8 +16,8 @@ const PROMPT_TRIES: u8 = 8;
 /// A read of the past that has been put off so often tries the followers too.
 const LEADERS_TRIES: u8 = 2;
 
-/// Only a first sending may use `sharing`. A later one may be because the shared question was lost.
-pub fn send(lane: &mut Lane, mut sharing: Option<&mut Sharing>, call: &mut Call, at: usize) {
+/// Only a first sending may use `rounds`. A later one may be because a round's messages were lost.
+pub fn send(lane: &mut Lane, rounds: Option<&mut Rounds>, call: &mut Call, at: usize) {
     let Stage::Asking(asking) = &mut call.stage else { return };
     let group = asking.parts[at].group;
     let nearby = match asking.parts[at] {
@@ -28,18 +28,9 @@ pub fn send(lane: &mut Lane, mut sharing: Option<&mut Sharing>, call: &mut Call,
         _ => None,
     };
     let sent = nearby.or_else(|| lane.peers.route(&lane.turn, group)).map(|to| {
-        let rounds = sharing.as_mut().filter(|_| call.is_unconfirmed).map(|it| &mut it.rounds);
+        let rounds = rounds.filter(|_| call.is_unconfirmed);
         let round = rounds.and_then(|it| it.join(lane, (call.id, group), to));
         let query = asking.query(&call.request, call.is_hasty, (call.is_unconfirmed, round), group);
-        if let (Query::Balances { wallets, how }, Some(sharing), None) = (&query, sharing, nearby)
-            && let [wallet] = wallets[..]
-            && let question =
-                (Question { wallet, at: call.stamp, how: *how, turn: lane.turn.counters.turns })
-            && sharing.joins(question, (call.id, group), lane.turn.now)
-        {
-            lane.turn.counters.reads_shared += 1;
-            return lane.peers.sent_now(&lane.turn, group);
-        }
         let (stamp, deadline) = (call.stamp, call.deadline);
         let token = tag_for(&query, call.token);
         let ask = |call| LedgerMessage::Ask { call, stamp, deadline, query, token };
@@ -81,23 +72,15 @@ pub fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {
     let is_large = call.request.weight() >= PAGE_WEIGHT;
     let Stage::Asking(asking) = &mut call.stage else { return false };
     let part = &mut asking.parts[at];
-    // The gaps double, so a request that is stuck for its whole life is repeated four times.
-    let waited = part.sent.map_or(Span::ZERO, |sent| sent.at() - call.arrived);
     // A large read may be waiting its turn at a live replica, and the leader would do it all again.
     let is_queued = is_large && part.nearby && !part.answered && {
         let age = part.sent.map_or(Span::ZERO, |sent| lane.turn.now - sent.at());
         age > timing::SILENCE && lane.peers.watch_nearby_replica(&lane.turn, part.group)
     };
-    let patience = match part.nearby {
-        true if is_queued => timing::BULK_PATIENCE,
-        true => timing::SILENCE,
-        false => timing::RESEND.max(waited),
-    };
-    let due = !part.answered
-        && lane.turn.now >= part.not_before
-        && lane.peers.should_resend(&mut lane.turn, part.group, part.sent, patience);
+    let patience =
+        part.nearby.then_some(if is_queued { timing::BULK_PATIENCE } else { timing::SILENCE });
+    let due = is_unanswered_for_too_long(lane, part, call.arrived, patience);
     if due {
-        lane.turn.counters.resends += 1;
         if std::mem::take(&mut part.nearby) {
             lane.peers.watch_nearby_replica(&lane.turn, part.group);
         }
@@ -106,13 +89,32 @@ pub fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {
     due
 }
 
-/// The most to wait after being told `tries` times to ask again.
-pub fn backoff(request: &Request, tries: u8, age: Span) -> Span {
-    match request {
+/// If so, the caller sends it again. It has `patience` if it went to a nearby replica.
+pub fn is_unanswered_for_too_long(
+    lane: &mut Lane,
+    part: &Part,
+    arrived: Monotonic,
+    patience: Option<Span>,
+) -> bool {
+    // The gaps double, so a request that is stuck for its whole life is repeated four times.
+    let waited = part.sent.map_or(Span::ZERO, |sent| sent.at() - arrived);
+    let patience = patience.unwrap_or(timing::RESEND.max(waited));
+    let is_due = !part.answered
+        && lane.turn.now >= part.not_before
+        && lane.peers.should_resend(&mut lane.turn, part.group, part.sent, patience);
+    lane.turn.counters.resends += u64::from(is_due);
+    is_due
+}
+
+/// For a question that is to be asked again later.
+pub fn put_off(lane: &mut Lane, part: &mut Part, is_transfer: bool, arrived: Monotonic) {
+    part.tries = part.tries.saturating_add(1);
+    let most = match is_transfer {
         // No failover takes this long, so it is waiting for something that is overloaded or gone.
-        Request::Transfer(_) if age > timing::ATTEMPT => timing::RESEND,
-        Request::Transfer(_) => timing::SWEEP * tries.saturating_sub(PROMPT_TRIES).min(10).into(),
+        true if lane.turn.now - arrived > timing::ATTEMPT => timing::RESEND,
+        true => timing::SWEEP * part.tries.saturating_sub(PROMPT_TRIES).min(10).into(),
         // The leader is full, which more asking would only make worse.
-        _ => timing::SWEEP * (1 << tries.min(7)),
-    }
+        false => timing::SWEEP * (1 << part.tries.min(7)),
+    };
+    (part.not_before, part.sent) = (lane.turn.now + lane.turn.jitter(most), None);
 }

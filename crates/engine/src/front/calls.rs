@@ -2,18 +2,14 @@
 
 use meridian_links::Sent;
 use meridian_model::{
-    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId, fill_vacant,
-    prefetch_whole,
+    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId,
 };
 use meridian_protocol::ports::{Ticket, TokenId};
 use meridian_protocol::wire::{Answer, CallId, FrontRound, MovedUp, Query, ReadMode, Sequence};
 use meridian_time::{Monotonic, Timestamp};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A call's id is its slot and, above that, a count, so that a late answer finds no new call.
-const SLOT_BITS: u32 = 20;
-pub const CALLS_MAX: usize = 1 << SLOT_BITS;
+use super::slots::Numbered;
 
 #[repr(align(64))]
 pub struct Call {
@@ -42,6 +38,15 @@ pub struct Call {
 }
 
 const _: () = assert!(size_of::<Option<Call>>() <= 6 * 64);
+
+impl Numbered for Call {
+    const PLACE_BITS: u32 = 0;
+
+    #[inline(always)]
+    fn id(&self) -> CallId {
+        self.id
+    }
+}
 
 pub enum Stage {
     Stamping,
@@ -78,6 +83,13 @@ pub struct Part {
     pub sent: Option<Sent>,
     pub not_before: Monotonic,
     pub tries: u8,
+}
+
+impl Part {
+    #[inline(always)]
+    pub fn new(group: GroupId, nearby: bool) -> Self {
+        Self { group, answered: false, nearby, sent: None, not_before: Monotonic::ZERO, tries: 0 }
+    }
 }
 
 impl Call {
@@ -199,15 +211,7 @@ impl Asking {
     #[inline]
     fn add(&mut self, group: GroupId, nearby: bool) {
         if self.parts.last().is_none_or(|last| last.group != group) {
-            let not_before = Monotonic::ZERO;
-            self.parts.push(Part {
-                group,
-                answered: false,
-                nearby,
-                sent: None,
-                not_before,
-                tries: 0,
-            });
+            self.parts.push(Part::new(group, nearby));
             self.unanswered += 1;
         }
     }
@@ -263,125 +267,6 @@ impl Asking {
         );
         for (place, words) in places.iter().zip(balances.chunks(width)) {
             self.balances[usize::from(place.1) * width..][..width].copy_from_slice(words);
-        }
-    }
-}
-
-pub struct Calls {
-    slots: Vec<Option<Call>>,
-    /// For each slot, when a sweep must first look at its call. Most have left by then, and a sweep
-    /// that touched them all would spend its time waiting for memory.
-    look_at: Vec<Monotonic>,
-    /// None of those is before this.
-    first_look_at: Monotonic,
-    free: Vec<u32>,
-    /// About the most calls that it has lately had.
-    peak: usize,
-    count: u64,
-}
-
-impl Calls {
-    /// `count` starts at random, so that an answer to an earlier boot fits no call of this one.
-    pub fn new(count: u64) -> Self {
-        Self {
-            slots: vec![],
-            look_at: vec![],
-            first_look_at: Monotonic::MAX,
-            peak: 0,
-            free: vec![],
-            count,
-        }
-    }
-
-    /// In each turn. A machine that is restored from a snapshot must not give out the ids of the undone
-    /// time again, and its turns do not come in the same nanoseconds.
-    #[inline]
-    pub fn reseed_ids(&mut self, counter: Monotonic) {
-        self.count = xxh3_64_with_seed(&counter.as_nanos().to_le_bytes(), self.count);
-    }
-
-    pub fn len(&self) -> usize {
-        self.slots.len() - self.free.len()
-    }
-
-    #[inline(always)]
-    pub fn insert(&mut self, look_at: Monotonic, call: impl FnOnce(CallId) -> Call) -> CallId {
-        let slot = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            self.look_at.push(look_at);
-            self.slots.len() as u32 - 1
-        });
-        if let [.., soon, _, _] = self.free[..] {
-            self.prefetch(soon.into());
-        }
-        self.look_at[slot as usize] = look_at;
-        self.first_look_at = self.first_look_at.min(look_at);
-        self.peak = self.peak.max(self.len());
-        self.count = self.count.wrapping_add(1);
-        let id = self.count << SLOT_BITS | u64::from(slot);
-        fill_vacant(&mut self.slots[slot as usize], call(id));
-        id
-    }
-
-    #[inline]
-    pub fn get(&mut self, id: CallId) -> Option<&mut Call> {
-        self.slots.get_mut(id as usize % CALLS_MAX)?.as_mut().filter(|call| call.id == id)
-    }
-
-    #[inline]
-    pub fn prefetch(&self, id: CallId) {
-        self.slots.get(id as usize % CALLS_MAX).inspect(|slot| prefetch_whole(*slot));
-    }
-
-    /// Drops the call where it lies, and returns its ticket and when it arrived.
-    #[inline]
-    pub fn finish(&mut self, id: CallId) -> (Ticket, Monotonic) {
-        let &mut Call { ticket, arrived, .. } = self.get(id).expect("a call ends once");
-        let slot = id as usize % CALLS_MAX;
-        (self.slots[slot], self.look_at[slot]) = (None, Monotonic::MAX);
-        self.free.push(slot as u32);
-        (ticket, arrived)
-    }
-
-    /// Gives a new id to a read that is to be made again at another timestamp, so that no earlier answer finds it.
-    pub fn renumber(&mut self, id: CallId) -> CallId {
-        self.count = self.count.wrapping_add(1);
-        let new = self.count << SLOT_BITS | (id % CALLS_MAX as u64);
-        self.get(id).expect("it is under way").id = new;
-        new
-    }
-
-    /// From now on every sweep looks at it.
-    pub fn watch(&mut self, id: CallId) {
-        self.look_at[id as usize % CALLS_MAX] = Monotonic::ZERO;
-        self.first_look_at = Monotonic::ZERO;
-    }
-
-    /// Those that are not [watched](Self::watch) are then left alone until `next`.
-    pub fn due_by(&mut self, time: Monotonic, next: Monotonic) -> impl Iterator<Item = &mut Call> {
-        if self.first_look_at <= time {
-            self.first_look_at = self.look_at.iter().copied().min().unwrap_or(Monotonic::MAX);
-        }
-        let look_at = if self.first_look_at <= time { &mut self.look_at[..] } else { &mut [] };
-        let slots = self.slots.iter_mut().zip(look_at);
-        slots.filter(move |(_, look_at)| **look_at <= time).filter_map(move |(slot, look_at)| {
-            if *look_at > Monotonic::ZERO {
-                *look_at = next.max(*look_at);
-            }
-            slot.as_mut()
-        })
-    }
-
-    /// After a burst, gathers the calls to come at the front, so that sweeps become short again.
-    pub fn tidy(&mut self) {
-        // A busy lane may have no calls between two batches.
-        self.peak = self.len().max(self.peak / 2);
-        if self.slots.len() > 1_024 && self.peak < self.slots.len() / 8 {
-            let used = self.slots.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
-            self.slots.truncate(used);
-            self.look_at.truncate(used);
-            self.free.retain(|&slot| (slot as usize) < used);
-            self.free.sort_unstable_by(|a, b| b.cmp(a));
         }
     }
 }

@@ -9,19 +9,20 @@ mod advance;
 mod asking;
 mod calls;
 mod candidates;
+mod reads;
 mod rounds;
 mod seen;
-mod sharing;
+mod slots;
 mod stale;
 mod witness;
 
 use std::collections::BTreeSet;
 
-use meridian_model::limits::Limit;
+use meridian_model::limits::{Limit, SMALL_READ_WALLETS};
 use meridian_model::{
     CommitWait, Endpoint, Failure, Few, Found, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
-    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, SettledBalance, Sharding, Verdict,
-    WalletState,
+    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, SettledBalance, Sharding, SmallRead,
+    SmallRequest, Verdict, WalletState,
 };
 use meridian_protocol::ports::{Effect, RequestTime, Safeguard, Ticket, TokenId};
 use meridian_protocol::timing;
@@ -32,17 +33,16 @@ use rand::Rng;
 use crate::lane::Lane;
 use admission::{Admission, AdmissionDecision, leaders};
 use advance::Advance;
-use asking::{backoff, resend_if_due, send};
-use calls::{CALLS_MAX, Call, Calls, Stage};
+use asking::{put_off, resend_if_due, send};
+use calls::{Call, Stage};
+use reads::{Reader, Reads, is_batch};
+use rounds::Rounds;
 use seen::{Ahead, Seen};
-use sharing::Sharing;
+use slots::{CALLS_MAX, Slots};
 use witness::Witnesses;
 
 /// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
 const RESENDS_PER_SWEEP: usize = 1_024;
-
-/// So many calls are fetched into the cache together.
-const CALLS_AT_ONCE: usize = 16;
 
 /// A request that has not been started.
 struct Arrival {
@@ -53,8 +53,9 @@ struct Arrival {
 }
 
 pub struct Front {
-    calls: Calls,
-    sharing: Sharing,
+    calls: Slots<Call>,
+    reads: Reads,
+    rounds: Rounds,
     admission: Admission<Arrival>,
     seen: Seen,
     witnesses: Witnesses,
@@ -65,11 +66,13 @@ pub struct Front {
 
 impl Front {
     pub fn new(lane: &mut Lane) -> Self {
-        assert!(lane.turn.config.limits.requests <= CALLS_MAX);
+        assert!(lane.turn.config.limits.requests <= CALLS_MAX / 2);
+        let count = lane.turn.rng.random();
         let nodes = lane.turn.config.topology.nodes.iter().filter(|it| !it.retired);
         Self {
-            calls: Calls::new(lane.turn.rng.random()),
-            sharing: Sharing::new(),
+            calls: Slots::new(count),
+            reads: Reads::new(count, lane.turn.config.topology.sharding.groups),
+            rounds: Rounds::default(),
             admission: Admission::new(
                 lane.turn.profile,
                 lane.turn.config.limits.requests,
@@ -85,19 +88,27 @@ impl Front {
     }
 
     pub fn under_way(&self) -> usize {
-        self.calls.len() + self.admission.queued() + self.seen.len()
+        self.started() + self.admission.queued() + self.seen.len()
+    }
+
+    #[inline(always)]
+    fn started(&self) -> usize {
+        self.calls.len() + self.reads.len()
     }
 
     /// Hints that this call is about to be answered.
     #[inline]
     pub fn prefetch(&self, id: CallId) {
-        self.calls.prefetch(id);
+        if !is_batch(id) {
+            self.calls.prefetch(id);
+        }
     }
 
-    /// See [`Calls::reseed_ids`].
+    /// See [`Slots::reseed_ids`].
     #[inline]
     pub fn reseed_call_ids(&mut self, counter: Monotonic) {
         self.calls.reseed_ids(counter);
+        self.reads.reseed_ids(counter);
     }
 
     pub fn topology_changed(&mut self, lane: &mut Lane) {
@@ -112,7 +123,43 @@ impl Front {
         self.witnesses.keep_in_touch(lane);
     }
 
-    #[inline]
+    /// One that can start at once goes straight to its batch. Any other is unpacked, and waits or is refused as all requests are.
+    #[inline(always)]
+    pub fn accept_small(
+        &mut self,
+        lane: &mut Lane,
+        ticket: Ticket,
+        request: SmallRequest,
+        time: RequestTime,
+    ) {
+        let (now, counter, RequestTime { token, seen, .. }) =
+            (lane.turn.now, lane.turn.counter(), time);
+        if let Ok(own) = lane.order.clock
+            && seen < own.latest
+            && counter <= time.deadline
+            && !lane.peers.links.lags.any_unbearable(now)
+        {
+            let SmallRequest::Read(read) = request;
+            let groups = &mut [0; SMALL_READ_WALLETS];
+            let groups = groups_of(lane, read, groups);
+            let window = leaders::riskiest(lane, groups.iter().copied()).expect("it has a wallet");
+            if let AdmissionDecision::Start =
+                self.admission.decide(now, window, token, counter - time.sent, self.started())
+            {
+                self.admission.start(now, window, token);
+                let deadline = own.latest + (time.deadline - counter);
+                return self.add_read(
+                    lane,
+                    Reader { ticket, token, deadline, seen, window: Some(window) },
+                    read,
+                    groups,
+                );
+            }
+        }
+        self.accept(lane, ticket, request.into(), time);
+    }
+
+    #[inline(never)]
     pub fn accept(&mut self, lane: &mut Lane, ticket: Ticket, request: Request, time: RequestTime) {
         if let Err(invalid) = check(&request, lane.turn.config.topology.sharding) {
             return reply(lane, ticket, Reply::Failed(invalid.into()));
@@ -151,7 +198,7 @@ impl Front {
         }
         let waited = (counter - time.sent).max(Span::ZERO);
         let arrival = Arrival { ticket, request, deadline, seen: time.seen };
-        match self.admission.decide(now, window, token, waited, self.calls.len()) {
+        match self.admission.decide(now, window, token, waited, self.started()) {
             AdmissionDecision::Start => self.admit(lane, window, token, arrival),
             AdmissionDecision::Queue => {
                 lane.turn.counters.queued += 1;
@@ -193,6 +240,12 @@ impl Front {
             Ok(own) => own,
         };
         self.admission.start(lane.turn.now, window, token);
+        if let Some(SmallRequest::Read(read)) = SmallRequest::of(&request) {
+            let (reader, groups) =
+                (Reader { ticket, token, deadline, seen, window: Some(window) }, &mut [0; _]);
+            let groups = groups_of(lane, read, groups);
+            return self.add_read(lane, reader, read, groups);
+        }
         let past = read_at(&request).filter(|&at| at < lane.order.proved_past(&lane.turn));
         let (arrived, stamp, stage) = (lane.turn.now, Timestamp::ZERO, Stage::Stamping);
         let is_hasty = self.may_hasten(lane, &request);
@@ -222,12 +275,29 @@ impl Front {
             self.start(lane, id, at);
         } else if is_hasty {
             self.stamp(lane, id, lane.order.first_stamp(&lane.turn, own));
-        } else if lane.order.needs_second_clock(&lane.turn) && is_ordered_by_clocks {
-            self.witnesses.enqueue_transfer(lane, id);
-        } else if lane.order.needs_second_clock(&lane.turn) {
-            self.witnesses.enqueue(id);
         } else {
-            self.stamp(lane, id, own.latest);
+            self.seek_stamp(lane, id, is_ordered_by_clocks);
+        }
+    }
+
+    /// For a call or a batch that has been admitted in this turn.
+    #[inline]
+    fn seek_stamp(&mut self, lane: &mut Lane, id: CallId, is_ordered_by_clocks: bool) {
+        match lane.order.clock {
+            Ok(own) if !lane.order.needs_second_clock(&lane.turn) => {
+                self.stamp(lane, id, own.latest)
+            }
+            _ if is_ordered_by_clocks => self.witnesses.enqueue_transfer(lane, id),
+            _ => self.witnesses.enqueue(id),
+        }
+    }
+
+    /// When a call or a batch arrived, and whether only its stamp orders it. None if it has ended.
+    #[inline]
+    fn find(&mut self, id: CallId) -> Option<(Monotonic, bool)> {
+        match is_batch(id) {
+            true => self.reads.get(id),
+            false => self.calls.get(id).map(|it| (it.arrived, it.request.is_ordered_by_clocks())),
         }
     }
 
@@ -259,9 +329,8 @@ impl Front {
                 self.stamp(lane, id, stamp);
             }
             while let Some((first, id)) = self.witnesses.next_stamped(round) {
-                self.witnesses.soon_stamped().inspect(|&later| self.calls.prefetch(later));
-                if lane.order.needs_third_clock(&lane.turn)
-                    && self.calls.get(id).is_some_and(|it| it.request.is_ordered_by_clocks())
+                self.witnesses.soon_stamped().inspect(|&later| self.prefetch(later));
+                if lane.order.needs_third_clock(&lane.turn) && self.find(id).is_some_and(|it| it.1)
                 {
                     self.witnesses.await_third(lane, from, (first, id), stamp);
                 } else {
@@ -277,8 +346,8 @@ impl Front {
     pub fn stamp_checked(&mut self, lane: &mut Lane) {
         let Some(own) = lane.order.second_reading(&lane.turn) else { return };
         while let Some((id, stamp)) = self.witnesses.take_checked(lane) {
-            let Some(call) = self.calls.get(id) else { continue };
-            let came_by = own.latest - (lane.turn.now - call.arrived);
+            let Some((arrived, _)) = self.find(id) else { continue };
+            let came_by = own.latest - (lane.turn.now - arrived);
             if came_by - stamp > ERROR_BOUND_MAX {
                 self.witnesses.enqueue_transfer(lane, id);
             } else {
@@ -289,15 +358,14 @@ impl Front {
     }
 
     fn stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
-        let Some(call) = self.calls.get(id) else { return };
-        // It may have been admitted while the node had yet to hear of the revocation.
-        if self.revoked.contains(&call.token) && matches!(call.stage, Stage::Stamping) {
-            return self.fail(lane, id, Refusal::Unavailable.into());
+        if is_batch(id) {
+            return self.stamp_reads(lane, id, stamp);
         }
-        // Our clock had passed it, but may have fallen back before it was read for the stamp.
-        if stamp <= call.seen && matches!(call.stage, Stage::Stamping) {
-            let by = call.seen - stamp;
-            return self.fail(lane, id, Refusal::BehindCaller { by }.into());
+        let Some(call) = self.calls.get(id) else { return };
+        if matches!(call.stage, Stage::Stamping)
+            && let Some(refusal) = refusal_of_stamp(&self.revoked, call.token, call.seen, stamp)
+        {
+            return self.fail(lane, id, refusal.into());
         }
         if matches!(call.request, Request::Transfer(_)) {
             lane.turn.counters.stamp_wait_nanos += (lane.turn.now - call.arrived).as_nanos() as u64;
@@ -347,7 +415,7 @@ impl Front {
         let known = call.highest.take().filter(|(_, moved)| moved.at == stamp);
         let skipped = known.as_ref().and_then(|it| call.part_for(it.0));
         for part in (0..parts).filter(|&part| Some(part) != skipped) {
-            send(lane, Some(&mut self.sharing), call, part);
+            send(lane, Some(&mut self.rounds), call, part);
         }
         if let Some((group, moved)) = known {
             self.answered(
@@ -370,14 +438,8 @@ impl Front {
         after: Timestamp,
         answer: Answer,
     ) {
-        if !matches!(answer, Answer::Outcome(_))
-            && let Some(sharers) = self.sharing.take((id, group))
-        {
-            for some in sharers.chunks(CALLS_AT_ONCE) {
-                some.iter().for_each(|&id| self.calls.prefetch(id));
-                some.iter()
-                    .for_each(|&id| self.answered(lane, from, group, id, after, answer.clone()));
-            }
+        if is_batch(id) {
+            return self.slice_answered(lane, (from, group), id, after, &answer);
         }
         let Some(call) = self.calls.get(id) else { return };
         if !call.could_get(group, after, &answer) {
@@ -406,14 +468,7 @@ impl Front {
                 return self.witnesses.enqueue(id);
             }
             Answer::Again | Answer::NeedsWitness => {
-                part.tries = part.tries.saturating_add(1);
-                part.not_before = lane.turn.now
-                    + lane.turn.jitter(backoff(
-                        &call.request,
-                        part.tries,
-                        lane.turn.now - call.arrived,
-                    ));
-                part.sent = None;
+                put_off(lane, part, matches!(call.request, Request::Transfer(_)), call.arrived);
                 return self.calls.watch(id);
             }
             Answer::Blocked(stamp) => {
@@ -499,6 +554,7 @@ impl Front {
             Answer::Found(found) => Reply::Lookup(found),
             Answer::Reference(reference) => Reply::Reference(reference),
             Answer::Page(page) => Reply::Page(page),
+            Answer::Slice(_) => unreachable!("no call could get it"),
         };
         call.window.take().inspect(|&it| self.admission.finish(lane.turn.now, it, call.token));
         // Commit-wait is usually over by now, and then the queue at the gate is a detour.
@@ -537,6 +593,9 @@ impl Front {
     }
 
     fn leave(&mut self, lane: &mut Lane, id: CallId, now: Interval) {
+        if is_batch(id) {
+            return self.let_reads_out(lane, id, now.earliest);
+        }
         let Some(call) = self.calls.get(id) else { return };
         let Stage::Leaving { reply: answer, since } = &mut call.stage else {
             let at = call.stamp;
@@ -555,13 +614,21 @@ impl Front {
 
     #[inline(always)]
     fn send_off(&mut self, lane: &mut Lane, id: CallId, answer: Reply, frontier: Timestamp) {
-        let (ticket, arrived) = self.calls.finish(id);
+        let (ticket, arrived) = self.finish(id);
         if let Reply::Transfer(outcome) = &answer {
             let waited = outcome.timestamp < frontier || !lane.turn.keeps(Safeguard::CommitWait);
             assert!(waited, "P2: {outcome:?} left during commit-wait");
             lane.turn.counters.transfer_nanos += (lane.turn.now - arrived).as_nanos() as u64;
         }
         reply(lane, ticket, answer);
+    }
+
+    /// Returns its ticket, and when it arrived.
+    #[inline]
+    fn finish(&mut self, id: CallId) -> (Ticket, Monotonic) {
+        let &mut Call { ticket, arrived, .. } = self.calls.get(id).expect("a call ends once");
+        self.calls.remove(id);
+        (ticket, arrived)
     }
 
     /// Asks for the readings that stamps and the gate lack. Returns how long the lane may sleep.
@@ -590,7 +657,7 @@ impl Front {
         let concerns_all = is_rerouted || self.has_more_to_resend || lane.order.clock.is_err();
         let time = if concerns_all { Monotonic::MAX } else { lane.turn.now };
         for call in self.calls.due_by(time, lane.turn.now + lane.turn.profile.between_looks) {
-            if let Some(failure) = overdue(lane, call) {
+            if let Some(failure) = overdue(lane, Life::of(call)) {
                 failed.push((call.id, failure));
             } else if let Some(oldest) = stale::move_back(lane, call) {
                 moved.push((call.id, oldest));
@@ -601,7 +668,9 @@ impl Front {
                     (0..asking.parts.len()).filter(|&part| resend_if_due(lane, call, part)).count();
             }
         }
-        self.has_more_to_resend = resent >= RESENDS_PER_SWEEP;
+        // Reads have their own portion, so that neither kind waits for the other's.
+        let (reads_resent, has_read_failed) = self.sweep_reads(lane, time, RESENDS_PER_SWEEP);
+        self.has_more_to_resend = resent.max(reads_resent) >= RESENDS_PER_SWEEP;
         for (id, oldest) in moved {
             let id = self.calls.renumber(id);
             self.start(lane, id, oldest);
@@ -609,19 +678,21 @@ impl Front {
         for &(id, ref failure) in &failed {
             self.fail(lane, id, failure.clone());
         }
-        if !failed.is_empty() {
-            self.witnesses.retain(|id| self.calls.get(id).is_some());
-            lane.order.gate.retain(|id| self.calls.get(id).is_some());
+        if !failed.is_empty() || has_read_failed {
+            let Self { calls, reads, .. } = self;
+            let mut is_kept =
+                |id| if is_batch(id) { reads.get(id).is_some() } else { calls.get(id).is_some() };
+            self.witnesses.retain(&mut is_kept);
+            lane.order.gate.retain(is_kept);
         }
         self.calls.tidy();
-        self.sharing.sweep(lane.turn.now);
     }
 
     fn fail(&mut self, lane: &mut Lane, id: CallId, failure: Failure) {
         if let Some(&mut Call { window: Some(window), token, .. }) = self.calls.get(id) {
             self.admission.abandon(window, token);
         }
-        reply(lane, self.calls.finish(id).0, Reply::Failed(failure));
+        reply(lane, self.finish(id).0, Reply::Failed(failure));
     }
 }
 
@@ -635,7 +706,7 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
         Request::Balances { wallets, .. } | Request::Wallets { wallets, .. } => {
             wallets.len() <= READ_WALLETS_MAX
         }
-        Request::Settled { wallets } => wallets.len() <= meridian_model::limits::SMALL_READ_WALLETS,
+        Request::Settled { wallets } => wallets.len() <= SMALL_READ_WALLETS,
         Request::Scan { group, scan, .. } if let Some(wallet) = scan.wallet() => {
             sharding.group_of(wallet) == *group
         }
@@ -659,21 +730,63 @@ fn read_at(request: &Request) -> Option<Timestamp> {
     }
 }
 
-fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
-    let age = lane.turn.now - call.arrived;
-    let has_expired = lane.order.clock.is_ok_and(|own| call.deadline < own.earliest);
+#[inline(always)]
+fn groups_of<'a>(
+    lane: &Lane,
+    read: SmallRead,
+    room: &'a mut [GroupId; SMALL_READ_WALLETS],
+) -> &'a [GroupId] {
+    let (sharding, groups) = (lane.turn.config.topology.sharding, &mut room[..read.wallets.len()]);
+    groups.iter_mut().zip(read.wallets).for_each(|(group, &it)| *group = sharding.group_of(it));
+    groups
+}
+
+/// Why a request may not take its first stamp.
+#[inline(always)]
+fn refusal_of_stamp(
+    revoked: &BTreeSet<TokenId>,
+    token: TokenId,
+    seen: Timestamp,
+    stamp: Timestamp,
+) -> Option<Refusal> {
+    // It may have been admitted while the node had yet to hear of the revocation.
+    if revoked.contains(&token) {
+        return Some(Refusal::Unavailable);
+    }
+    // Our clock had passed it, but may have fallen back before it was read for the stamp.
+    (stamp <= seen).then(|| Refusal::BehindCaller { by: seen - stamp })
+}
+
+/// What decides whether a request has taken too long.
+#[derive(Clone, Copy)]
+struct Life {
+    arrived: Monotonic,
+    deadline: Timestamp,
+    is_stamping: bool,
+    writes: bool,
+}
+
+impl Life {
+    fn of(&Call { arrived, deadline, ref stage, ref request, .. }: &Call) -> Self {
+        let writes = matches!(request, Request::Transfer(_) | Request::Open { .. });
+        Self { arrived, deadline, is_stamping: matches!(stage, Stage::Stamping), writes }
+    }
+}
+
+fn overdue(lane: &Lane, Life { arrived, deadline, is_stamping, writes }: Life) -> Option<Failure> {
+    let age = lane.turn.now - arrived;
+    let has_expired = lane.order.clock.is_ok_and(|own| deadline < own.earliest);
     let patience = timing::STAMP_DEADLINE + lane.peers.links.lags.usual() * 2;
-    match (&call.stage, lane.order.clock) {
-        (Stage::Stamping, Err(refusal)) => Some(Refusal::Clock(refusal).into()),
-        (Stage::Stamping, _) if age > patience => Some(Refusal::NoWitness.into()),
-        (Stage::Stamping, _) if has_expired => Some(Refusal::Expired.into()),
+    match (is_stamping, lane.order.clock) {
+        (true, Err(refusal)) => Some(Refusal::Clock(refusal).into()),
+        (true, _) if age > patience => Some(Refusal::NoWitness.into()),
+        (true, _) if has_expired => Some(Refusal::Expired.into()),
         // A leader may have begun a write by now, and will resolve it whether or not anyone waits.
         // With our gate shut, the client does better to ask another node.
         _ if has_expired
             || age > timing::REQUEST_DEADLINE
             || lane.turn.now - lane.order.clock_well_at > timing::CLOCK_GRACE =>
         {
-            let writes = matches!(call.request, Request::Transfer(_) | Request::Open { .. });
             Some(if writes { Failure::Unknown } else { Refusal::Unavailable.into() })
         }
         _ => None,

@@ -6,13 +6,13 @@
 use std::time::Instant;
 
 use meridian_engine::{RequestTime, Requests, Ticket, TokenId};
-use meridian_model::{Reply, Request, prefetch, prefetch_end};
-use meridian_time::{Monotonic, Span, Timestamp};
+use meridian_model::{Conditions, Reply, Request, SmallRequests, prefetch, prefetch_end};
+use meridian_time::{Monotonic, Span};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
-use super::latency::Latencies;
+use super::latency::{Latencies, Latency};
 
 /// Replies, each with its client's tag.
 pub type Tagged = Vec<(u64, Reply)>;
@@ -29,6 +29,8 @@ pub struct Outlet {
 pub struct Submission {
     caller: Caller,
     pub(super) token: TokenId,
+    /// It has these or the others.
+    small: SmallRequests,
     pub(super) requests: Vec<Request>,
     /// The work it is, in units of an ordinary transfer.
     pub weight: usize,
@@ -38,10 +40,8 @@ pub struct Submission {
     pub(super) expects_company: bool,
     /// How long it lay in sockets before that.
     transit: Span,
-    /// What each request had left when it was sent. Zero or missing means no deadline.
-    millis_left: Vec<u32>,
-    /// The highest timestamp that each one's caller has seen. Missing means none.
-    seen: Vec<Timestamp>,
+    /// For the first few of `requests`, or all.
+    conditions: Vec<Conditions>,
     /// Its part of what its role, and its token, may have under way.
     shares: Vec<OwnedSemaphorePermit>,
 }
@@ -62,6 +62,11 @@ impl Submission {
         Self::new(Caller::Stream { outlet, tags }, requests)
     }
 
+    pub fn of_small(outlet: Outlet, tags: Vec<u64>, small: SmallRequests) -> Self {
+        assert!(tags.len() == small.len() && !tags.is_empty());
+        Self { weight: small.weight(), small, ..Self::new(Caller::Stream { outlet, tags }, vec![]) }
+    }
+
     fn new(caller: Caller, requests: Vec<Request>) -> Self {
         Self {
             caller,
@@ -69,12 +74,12 @@ impl Submission {
             weight: requests.iter().map(Request::weight).sum(),
             has_heavy: requests.iter().any(Requests::is_heavy),
             shares: Vec::new(),
+            small: SmallRequests::default(),
             requests,
             arrived: Instant::now(),
             expects_company: true,
             transit: Span::ZERO,
-            millis_left: Vec::new(),
-            seen: Vec::new(),
+            conditions: Vec::new(),
         }
     }
 
@@ -82,12 +87,8 @@ impl Submission {
         Self { token, ..self }
     }
 
-    pub fn within(self, millis_left: Vec<u32>) -> Self {
-        Self { millis_left, ..self }
-    }
-
-    pub fn above(self, seen: Vec<Timestamp>) -> Self {
-        Self { seen, ..self }
+    pub fn on(self, conditions: Vec<Conditions>) -> Self {
+        Self { conditions, ..self }
     }
 
     pub fn after(self, transit: Span) -> Self {
@@ -110,11 +111,12 @@ impl Submission {
     }
 
     pub fn requests(&self) -> usize {
-        self.requests.len()
+        self.small.len() + self.requests.len()
     }
 
     /// Gives every request the same reply, and returns how many there were.
     pub fn answer_all(self, reply: Reply) -> usize {
+        let count = self.requests();
         // Here and below, a caller who has gone away needs no reply.
         match self.caller {
             Caller::One(sender) => drop(sender.send(reply)),
@@ -123,7 +125,7 @@ impl Submission {
                     outlet.replies.send(tags.into_iter().map(|tag| (tag, reply.clone())).collect());
             }
         }
-        self.requests.len()
+        count
     }
 }
 
@@ -139,6 +141,8 @@ pub struct Callers {
 
 struct Waiting {
     arrived: Instant,
+    /// As of its last reply, and when that was. The replies of a turn share their time.
+    latency: (Instant, Latency),
     reply_to: ReplyTo,
     shares: Vec<OwnedSemaphorePermit>,
 }
@@ -170,38 +174,47 @@ impl Callers {
         };
         let (arrived, shares) = (submission.arrived, submission.shares);
         let is_limited = !shares.is_empty();
-        let key = self.waiting.insert(Waiting { arrived, reply_to, shares });
+        let key = self.waiting.insert(Waiting {
+            arrived,
+            latency: (arrived, Latency::default()),
+            reply_to,
+            shares,
+        });
 
         let sent = now.1 - Span::from(now.0 - arrived) - submission.transit;
         // A wait for its token's turn is no reason to refuse it.
         let sent_for_wait = if is_limited { now.1 } else { sent };
-        let mut millis_left = submission.millis_left.into_iter();
-        let mut seen = submission.seen.into_iter();
-        let time = |_| {
-            let left = millis_left.next().filter(|&millis| millis > 0);
-            let deadline = left.map_or(Monotonic::MAX, |it| sent + Span::from_millis(it.into()));
-            let seen = seen.next().unwrap_or(Timestamp::ZERO);
-            RequestTime { sent: sent_for_wait, deadline, seen, token: submission.token }
-        };
         Requests {
             first_ticket: (key as Ticket) << 32,
-            times: (0..submission.requests.len()).map(time).collect(),
+            small: submission.small,
             requests: submission.requests,
+            conditions: submission.conditions,
+            time: RequestTime {
+                sent: sent_for_wait,
+                token: submission.token,
+                ..RequestTime::default()
+            },
+            counted_from: sent,
             has_heavy: submission.has_heavy,
         }
     }
 
     /// Hints that this one is about to get its reply.
+    #[inline]
     pub fn prefetch(&self, ticket: Ticket) {
         if let ReplyTo::Stream { tags, .. } = &self.waiting[(ticket >> 32) as usize].reply_to {
             prefetch(&tags[ticket as u32 as usize]);
         }
     }
 
+    #[inline]
     pub fn reply(&mut self, ticket: Ticket, reply: Reply, now: Instant) {
         let key = (ticket >> 32) as usize;
         let waiting = &mut self.waiting[key];
-        self.latencies.record(&reply, now - waiting.arrived);
+        if waiting.latency.0 != now {
+            waiting.latency = (now, Latency::of(now - waiting.arrived));
+        }
+        self.latencies.record(&reply, waiting.latency.1);
         if let ReplyTo::Stream { slot, tags, unanswered } = &mut waiting.reply_to {
             let stream = &mut self.streams[*slot];
             if stream.replies.is_empty() {

@@ -17,10 +17,23 @@ pub struct Histogram {
     pub sum_micros: u64,
 }
 
-impl Histogram {
-    fn record(&mut self, latency: Duration) {
+#[derive(Clone, Copy, Default)]
+pub struct Latency {
+    micros: u64,
+    bucket: usize,
+}
+
+impl Latency {
+    pub fn of(latency: Duration) -> Self {
         let micros = latency.as_micros() as u64;
-        self.counts[BOUNDS_MICROS.partition_point(|&bound| bound < micros)] += 1;
+        Self { micros, bucket: BOUNDS_MICROS.partition_point(|&bound| bound < micros) }
+    }
+}
+
+impl Histogram {
+    #[inline(always)]
+    fn record(&mut self, Latency { micros, bucket }: Latency) {
+        self.counts[bucket] += 1;
         self.sum_micros += micros;
     }
 
@@ -43,7 +56,8 @@ pub struct Latencies {
 }
 
 impl Latencies {
-    pub fn record(&mut self, reply: &Reply, latency: Duration) {
+    #[inline(always)]
+    pub fn record(&mut self, reply: &Reply, latency: Latency) {
         match reply {
             Reply::Transfer(_) => self.transfers.record(latency),
             Reply::Balances { .. } => self.reads.record(latency),

@@ -18,7 +18,9 @@ use std::time::{Duration, Instant};
 
 use meridian_api::{Spacing, pb};
 use meridian_engine::{Input, ProvedPast, Standing, Status};
-use meridian_model::{Endpoint, GroupId, NodeId, Overload, Refusal, Reply, Request, Topology};
+use meridian_model::{
+    Endpoint, GroupId, NodeId, Overload, Refusal, Reply, Request, Sharding, Topology, WalletId,
+};
 use meridian_store::Book;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -71,9 +73,9 @@ struct Lane {
 /// Every thread reads it for every request, so it keeps off the cache line of its count of owners.
 #[repr(align(128))]
 pub struct Lanes {
-    me: NodeId,
-    /// As it was at the start: nothing that picks one of our own lanes ever changes.
-    topology: Arc<Topology>,
+    sharding: Sharding,
+    /// By group. Nothing that picks one of our own lanes ever changes.
+    lane_of: Vec<u16>,
     lanes: Vec<Lane>,
     crew: Arc<Crew>,
     relieved_batches: AtomicUsize,
@@ -89,8 +91,10 @@ impl Lanes {
         let count = topology.nodes[usize::from(me)].lanes;
         let lanes = (0..count).map(|_| Lane::default()).collect();
         Self {
-            me,
-            topology,
+            sharding: topology.sharding,
+            lane_of: (0..topology.sharding.groups)
+                .map(|it| topology.endpoint(me, it).lane)
+                .collect(),
             lanes,
             crew,
             relieved_batches: AtomicUsize::new(0),
@@ -152,33 +156,30 @@ impl Lanes {
         self.lanes.iter().all(|lane| lane.report.borrow().is_some())
     }
 
+    #[inline(always)]
     pub fn of_group(&self, group: GroupId) -> usize {
-        self.topology.endpoint(self.me, group).lane.into()
+        self.lane_of[group as usize].into()
     }
 
     /// Any lane would do, but this one saves a hop whenever this node leads the group.
     pub fn of_request(&self, request: &Request) -> usize {
-        let wallet = match request {
-            Request::Transfer(transfer) => Some(transfer.identity.owner),
-            Request::Balances { wallets, .. }
-            | Request::Wallets { wallets, .. }
-            | Request::Settled { wallets } => wallets.first().copied(),
-            Request::Open { wallets, .. } => wallets.first().copied(),
-            Request::Lookup(identity) | Request::Find(identity) | Request::Reference(identity) => {
-                Some(identity.owner)
-            }
-            Request::Scan { group, .. } => return self.of_group(*group),
-            Request::Now => None,
-        };
-        wallet.map_or(0, |wallet| self.of_group(self.topology.sharding.group_of(wallet)))
+        match *request {
+            Request::Scan { group, .. } => self.of_group(group),
+            _ => self.of_wallet(request.first_wallet()),
+        }
     }
 
-    /// For a batch: like [`Self::of_request`], but it passes over a lane that has too much to do.
-    pub fn dealer(&self) -> impl Fn(&Request) -> usize {
+    #[inline(always)]
+    fn of_wallet(&self, wallet: Option<WalletId>) -> usize {
+        wallet.map_or(0, |wallet| self.of_group(self.sharding.group_of(wallet)))
+    }
+
+    /// For a batch, by each request's first wallet. It passes over a lane that has too much to do.
+    pub fn dealer(&self) -> impl Fn(Option<WalletId>) -> usize {
         let batch = || self.relieved_batches.fetch_add(1, Relaxed);
         let relief = self.crew.relief().map(|it| (it.lane, it.stand_in(batch())));
-        move |request| {
-            let own = self.of_request(request);
+        move |wallet| {
+            let own = self.of_wallet(wallet);
             relief.filter(|&(lane, _)| lane == own).map_or(own, |(_, stand_in)| stand_in)
         }
     }
@@ -194,12 +195,12 @@ impl Lanes {
     pub fn submit(&self, lane: usize, submission: Submission) {
         let weight = submission.weight;
         // Bulk work comes in submissions of its own. It gains nothing by a longer period.
-        if !submission.requests[0].is_bulk() {
+        if !submission.requests.first().is_some_and(Request::is_bulk) {
             if submission.expects_company {
                 self.crew.gauge.count_requests(weight);
             }
             if submission.requests.iter().any(|it| matches!(it, Request::Transfer(_))) {
-                self.payments.add(submission.requests.len(), submission.arrived);
+                self.payments.add(submission.requests(), submission.arrived);
             }
         }
         if let Err(submission) = self.lanes[lane].inbox.submit(submission) {

@@ -2,8 +2,6 @@
 
 use std::time::Instant;
 
-use crate::lane::Submission;
-
 /// It runs from when the node read the call's headers, however late the message comes.
 #[derive(Clone, Copy)]
 pub struct Deadline {
@@ -24,11 +22,6 @@ impl Deadline {
         }
         let passed = u32::try_from(self.began.elapsed().as_millis()).ok()?;
         self.millis_left.checked_sub(passed).filter(|&left| left > 0)
-    }
-
-    /// `None` if it has passed.
-    pub fn apply(self, submission: Submission) -> Option<Submission> {
-        self.left().map(|left| if left == 0 { submission } else { submission.within(vec![left]) })
     }
 }
 

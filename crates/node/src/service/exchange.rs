@@ -10,21 +10,18 @@
 //! An item that is invalid or forbidden fails alone. Whatever ends the stream, every item that it has
 //! taken is answered first, so no item that is unanswered then has had an effect.
 
-use std::cell::Cell;
 use std::pin::Pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, Stream, StreamExt};
 use meridian_api::{AnswersBuilder, Malformed, Spacing, Transit, pb};
 use meridian_cluster::Role;
-use meridian_model::limits::{
-    ITEM_BYTES, Limit, Metered, PAUSE_MAX, SMALL_READ_WALLETS, SUBMISSION_WEIGHT, UNANSWERED_ITEMS,
-};
-use meridian_model::{Invalid, LEGS_MAX, Refusal, Reply, Request};
+use meridian_model::limits::{ITEM_BYTES, Limit, PAUSE_MAX, SUBMISSION_WEIGHT, UNANSWERED_ITEMS};
+use meridian_model::{Refusal, Reply};
 use meridian_time::Monotonic;
 use slab::Slab;
 use tokio::sync::mpsc;
@@ -32,9 +29,9 @@ use tokio::time::Sleep;
 use tonic::{Status, Streaming};
 
 use super::access::Denial;
+use super::dealer::Deal;
 use super::door::{self, Kind, Pass};
 use super::meters::Caller;
-use super::pile::Pile;
 use crate::lane::{FULL, Outlet, Tagged};
 use crate::port::Charge;
 
@@ -82,37 +79,11 @@ impl Replies {
 
 /// Reads whose answers may be large. They travel under tags of our own, so that the memory of each
 /// is known when it is answered: a client's tags need not differ.
-struct WideReads {
+pub struct WideReads {
     replies: Replies,
     /// The client's tag and the bytes, by our tag.
     waiting: Slab<(u64, usize)>,
     bytes: usize,
-}
-
-/// What the requests of a pile have in common, besides their lane.
-#[derive(Clone, Copy)]
-enum Sort {
-    Prompt,
-    Limited(Metered),
-    /// The same, among the [`WideReads`].
-    Wide(Metered),
-}
-
-impl Sort {
-    const COUNT: usize = 1 + 2 * Metered::ALL.len();
-
-    fn number(self) -> usize {
-        match self {
-            Self::Prompt => 0,
-            Self::Limited(kind) => 1 + 2 * kind as usize,
-            Self::Wide(kind) => 2 + 2 * kind as usize,
-        }
-    }
-
-    fn all() -> impl Iterator<Item = Self> {
-        let limited = Metered::ALL.into_iter().flat_map(|it| [Self::Limited(it), Self::Wide(it)]);
-        [Self::Prompt].into_iter().chain(limited)
-    }
 }
 
 impl Exchange {
@@ -204,86 +175,17 @@ impl Exchange {
         let shut_out = self.knock(&batches, items).err();
         let Self { caller, replies, wide, .. } = self;
         let (lanes, full) = (&*caller.meters.lanes, self.unanswered >= UNANSWERED_ITEMS);
-        let share = (items / lanes.count() * 5 / 4 + 4).min(SUBMISSION_WEIGHT);
-        // It grows when a limited read comes, which in most batches none does.
-        let mut piles = vec![Pile::default(); lanes.count()];
-        let refused = Cell::new(Duration::ZERO);
-        let submit = |sort, lane, pile: Pile, wide: &Option<Box<WideReads>>| {
-            let outlet = match (sort, wide) {
-                (Sort::Wide(_), Some(wide)) => &wide.replies.outlet,
-                _ => &replies.outlet,
-            };
-            let submission = pile.into_submission(outlet, caller.permit.id).after(transit);
-            match sort {
-                Sort::Prompt => lanes.submit(lane, submission),
-                Sort::Limited(kind) | Sort::Wide(kind) => {
-                    refused.set(refused.get() + caller.submit(kind, lane, submission))
-                }
-            }
-        };
-        let (lane_for, mut kind_of, mut failed) = (lanes.dealer(), caller.sorter(), Tagged::new());
-        let mut place = |mut tag, request: Result<Request, Invalid>, left, seen| match request {
-            Err(invalid) => failed.push((tag, Reply::Failed(invalid.into()))),
-            Ok(ref request) if let Err(denial) = caller.permit.check_request(request) => {
-                failed.push((tag, Reply::Failed(denial.into())))
-            }
-            Ok(_) if full => failed.push((tag, Reply::Failed(FULL.into()))),
-            Ok(_) if let Some(refusal) = shut_out => {
-                failed.push((tag, Reply::Failed(refusal.into())))
-            }
-            Ok(request) => {
-                let sort = match (kind_of(&request), &request) {
-                    (None, _) => Sort::Prompt,
-                    (Some(kind), Request::Balances { wallets, .. })
-                        if wallets.len() > SMALL_READ_WALLETS =>
-                    {
-                        tag = wide.get_or_insert_with(WideReads::new).add(tag, wallets.len());
-                        Sort::Wide(kind)
-                    }
-                    (Some(kind), _) => Sort::Limited(kind),
-                };
-                if sort.number() * lanes.count() >= piles.len() {
-                    piles.resize(Sort::COUNT * lanes.count(), Pile::default());
-                }
-                let lane = lane_for(&request);
-                let pile = &mut piles[sort.number() * lanes.count() + lane];
-                if pile.is_empty() && !matches!(sort, Sort::Wide(_)) {
-                    pile.reserve(share);
-                }
-                pile.push(tag, request, left, seen);
-                // The widest transfers go one by one, so that ordinary ones can pass between them.
-                let is_wide = matches!(sort, Sort::Limited(Metered::WideTransfer));
-                if pile.weight >= if is_wide { LEGS_MAX / 8 } else { SUBMISSION_WEIGHT } {
-                    submit(sort, lane, std::mem::take(pile), wide);
-                }
-            }
-        };
-        for mut batch in batches {
+        let (outlet, refusal) = (&replies.outlet, full.then_some(FULL).or(shut_out));
+        let mut dealer = Deal { caller, outlet, wide, items, transit, refusal }.dealer();
+        for batch in batches {
             let older =
                 if batch.sent_micros == 0 { 0 } else { (sent_micros - batch.sent_micros) / 1_000 };
-            let older = older.min(u32::MAX.into()) as u32;
-            let left = |it: u32| if it == 0 { 0 } else { it.saturating_sub(older).max(1) };
-            let mut millis_left = batch.take_millis_left().map(left);
-            let mut seen = batch.take_seen();
-            let dealt = batch.for_each_request(|tag, request| {
-                place(
-                    tag,
-                    request,
-                    millis_left.next().unwrap_or(0),
-                    seen.next().unwrap_or_default(),
-                )
-            });
-            dealt.expect("it was checked as it was received");
+            dealer.older = older.min(u32::MAX.into()) as u32;
+            batch.give_to(&mut dealer).expect("it was checked as it was received");
         }
-        drop((lane_for, kind_of));
-        let places = Sort::all().flat_map(|sort| (0..lanes.count()).map(move |lane| (sort, lane)));
-        for (pile, (sort, lane)) in piles.into_iter().zip(places) {
-            if !pile.is_empty() {
-                submit(sort, lane, pile, wide);
-            }
-        }
-        if !refused.get().is_zero() && !self.has_paid {
-            self.pause = Some(Box::pin(tokio::time::sleep(refused.get().min(PAUSE_MAX))));
+        let (failed, refused) = dealer.finish();
+        if !refused.is_zero() && !self.has_paid {
+            self.pause = Some(Box::pin(tokio::time::sleep(refused.min(PAUSE_MAX))));
         }
         self.unanswered += items;
         if full {
@@ -328,12 +230,16 @@ fn checked(batch: Result<pb::Batch, Status>) -> Result<pb::Batch, Status> {
 }
 
 impl WideReads {
-    fn new() -> Box<Self> {
+    pub fn new() -> Box<Self> {
         Box::new(Self { replies: Replies::new(), waiting: Slab::new(), bytes: 0 })
     }
 
+    pub fn outlet(&self) -> &Outlet {
+        &self.replies.outlet
+    }
+
     /// Returns our own tag for it.
-    fn add(&mut self, tag: u64, wallets: usize) -> u64 {
+    pub fn add(&mut self, tag: u64, wallets: usize) -> u64 {
         let bytes = wallets * size_of::<i64>();
         self.bytes += bytes;
         self.waiting.insert((tag, bytes)) as u64

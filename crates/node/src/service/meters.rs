@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use meridian_cluster::Role;
 use meridian_model::limits::{self, Limit, Meter, Metered};
-use meridian_model::{Failure, ReadAt, Refusal, Reply, Request, Scan};
+use meridian_model::{Conditions, Failure, ReadAt, Refusal, Reply, Request, Scan};
 use meridian_store::Store;
 use meridian_time::{Interval, Timestamp};
 use meridian_timekeeper::Clock;
@@ -256,10 +256,11 @@ impl Caller {
             _ => Some(Kind::Read),
         };
         let (submission, reply) = Submission::one(request);
-        let submission = submission.by(self.permit.id).above(vec![Timestamp::from_nanos(seen)]);
-        let Some(submission) = deadline.apply(submission) else {
+        let Some(millis_left) = deadline.left() else {
             return Reply::Failed(Refusal::Expired.into());
         };
+        let conditions = Conditions { millis_left, seen: Timestamp::from_nanos(seen) };
+        let submission = submission.by(self.permit.id).on(vec![conditions]);
         match kind {
             Some(Metered::Page) if self.meters.archiving.is_some() => {
                 let asked = tokio::spawn(self.clone().ask_for_page(lane, submission, reply));

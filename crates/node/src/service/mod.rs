@@ -13,6 +13,7 @@ mod bodies;
 mod calls;
 mod connection;
 mod deadline;
+mod dealer;
 mod door;
 mod exchange;
 mod feed;

@@ -1,8 +1,7 @@
 //! Requests for one lane that will be submitted together.
 
 use meridian_engine::TokenId;
-use meridian_model::Request;
-use meridian_time::Timestamp;
+use meridian_model::{Conditions, Request};
 
 use crate::lane::{Outlet, Submission};
 
@@ -10,10 +9,7 @@ use crate::lane::{Outlet, Submission};
 pub struct Pile {
     tags: Vec<u64>,
     requests: Vec<Request>,
-    /// These two leave out their last zeros. The lane frees each list on another thread, which is
-    /// dearer than filling it, so one that says nothing is never allocated.
-    millis_left: Vec<u32>,
-    seen: Vec<Timestamp>,
+    conditions: Vec<Conditions>,
     pub weight: usize,
 }
 
@@ -25,30 +21,19 @@ impl Pile {
     pub fn reserve(&mut self, requests: usize) {
         self.tags.reserve(requests);
         self.requests.reserve(requests);
+        self.conditions.reserve(requests);
     }
 
     #[inline]
-    pub fn push(&mut self, tag: u64, request: Request, millis_left: u32, seen: Timestamp) {
+    pub fn push(&mut self, tag: u64, request: Request, conditions: Conditions) {
         meridian_model::prefetch_end(&self.requests);
         self.weight += request.weight();
-        put_sparse(&mut self.millis_left, &self.tags, millis_left);
-        put_sparse(&mut self.seen, &self.tags, seen);
+        self.conditions.push(conditions);
         self.tags.push(tag);
         self.requests.push(request);
     }
 
     pub fn into_submission(self, outlet: &Outlet, token: TokenId) -> Submission {
-        let Self { tags, requests, millis_left, seen, .. } = self;
-        Submission::batch(outlet.clone(), tags, requests).by(token).within(millis_left).above(seen)
-    }
-}
-
-/// For the request that follows those `tags`.
-#[inline]
-fn put_sparse<T: Default + PartialEq>(column: &mut Vec<T>, tags: &Vec<u64>, value: T) {
-    if value != T::default() {
-        column.reserve(tags.capacity() - column.len());
-        column.resize_with(tags.len(), T::default);
-        column.push(value);
+        Submission::batch(outlet.clone(), self.tags, self.requests).by(token).on(self.conditions)
     }
 }

@@ -16,7 +16,7 @@ use bytes::BufMut;
 use meridian_api::{SICK_HEADER, pb};
 use meridian_http2::Field;
 use meridian_model::limits::{Metered, SUBMISSION_WEIGHT};
-use meridian_model::{Failure, Refusal, Reply, Request};
+use meridian_model::{Conditions, Failure, Refusal, Reply, Request};
 use meridian_time::Timestamp;
 use prost::Message;
 use slab::Slab;
@@ -157,11 +157,11 @@ async fn serve(
                     let own = came.drain(came.partition_point(|it| it.2.token < token)..);
                     let share = own.len() / lanes.count() * 3 / 2;
                     for (Decoded { request, seen }, millis_left, call) in own {
-                        let pile = &mut piles[lane_for(&request)];
+                        let pile = &mut piles[lane_for(request.first_wallet())];
                         if pile.is_empty() {
                             pile.reserve(share);
                         }
-                        pile.push(waiting.insert(call) as u64, request, millis_left, seen);
+                        pile.push(waiting.insert(call) as u64, request, Conditions { millis_left, seen });
                     }
                     for (lane, pile) in piles.iter_mut().enumerate().filter(|it| !it.1.is_empty()) {
                         let submission = std::mem::take(pile).into_submission(&replies.outlet, token);

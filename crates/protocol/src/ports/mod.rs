@@ -23,7 +23,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meridian_model::{
-    CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology, WriteOffOrder,
+    CommitWait, Conditions, Endpoint, GroupId, NodeId, Reply, Request, SmallRequests, Topology,
+    WriteOffOrder,
 };
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
@@ -209,21 +210,47 @@ impl Default for Limits {
     }
 }
 
-/// Requests that came together. They stay in these columns until their batch starts.
+/// Requests that came together, from one caller. They stay in these columns until their batch starts.
 pub struct Requests {
-    /// The others' follow it one by one.
+    /// The others' follow it one by one: the small ones', and then the rest's.
     pub first_ticket: Ticket,
+    pub small: SmallRequests,
     pub requests: Vec<Request>,
-    /// One for each request.
-    pub times: Vec<RequestTime>,
+    /// For the first few of `requests`, or all.
+    pub conditions: Vec<Conditions>,
+    /// What holds for all. Conditions may bring a deadline forward, and raise what has been seen.
+    pub time: RequestTime,
+    /// When their milliseconds began to run, by the counter.
+    pub counted_from: Monotonic,
     /// Whether any [is a batch in itself](Self::is_heavy).
     pub has_heavy: bool,
 }
 
 impl Requests {
     pub fn one(ticket: Ticket, request: Request, time: RequestTime) -> Self {
-        let has_heavy = Self::is_heavy(&request);
-        Self { first_ticket: ticket, requests: vec![request], times: vec![time], has_heavy }
+        Self {
+            first_ticket: ticket,
+            small: SmallRequests::default(),
+            has_heavy: Self::is_heavy(&request),
+            requests: vec![request],
+            conditions: vec![],
+            time,
+            counted_from: time.sent,
+        }
+    }
+
+    #[inline]
+    pub fn count(&self) -> usize {
+        self.small.len() + self.requests.len()
+    }
+
+    #[inline(always)]
+    pub fn time_of(&self, Conditions { millis_left, seen }: Conditions) -> RequestTime {
+        let deadline = match millis_left {
+            0 => self.time.deadline,
+            _ => self.time.deadline.min(self.counted_from + Span::from_millis(millis_left.into())),
+        };
+        RequestTime { deadline, seen: seen.max(self.time.seen), ..self.time }
     }
 
     /// A request that is as much work as a page is a batch in itself, and does not wait for one.

@@ -8,6 +8,7 @@ mod batch;
 mod header;
 mod packed;
 mod replication;
+mod slices;
 mod validation;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,6 +24,7 @@ pub use agreement::*;
 pub use batch::{Batch, Prepare, PrepareHead, Row, Stamped, StampedHead};
 pub use packed::{put, take};
 pub use replication::*;
+pub use slices::{Slice, SliceRow};
 
 /// Random, and new each time a lane starts. Never zero.
 pub type BootId = u64;
@@ -389,6 +391,7 @@ pub enum Query {
     Newest(Option<FrontRound>),
     /// A lookup that is answered [`Answer::Reference`] if it finds an outcome.
     Reference(Identity),
+    Slice(Slice),
 }
 
 impl Query {
@@ -457,6 +460,8 @@ pub enum Answer {
     /// The group has lost this transfer, and another has posted a leg of it at this timestamp.
     HalfApplied(Timestamp),
     Reference(Box<str>),
+    /// For some of a slice's wallets, or all.
+    Slice(Few<SliceRow>),
 }
 
 /// The balances of a strong read, at a higher timestamp than was asked for.
@@ -525,11 +530,15 @@ pub enum Vote {
 }
 
 impl Message {
-    /// How many attempts it is about, or else one.
+    /// How many attempts or wallets of a slice it is about, or else one.
     #[inline]
     pub fn rows(&self) -> usize {
-        use LedgerMessage::{Commits, Prepares, Votes};
+        use LedgerMessage::{Ask, Commits, Prepares, Votes};
         match self {
+            Self::Ledger { message: Ask { query: Query::Slice(slice), .. }, .. } => {
+                slice.wallets.len()
+            }
+            Self::Answer { answer: Answer::Slice(rows), .. } => rows.len(),
             Self::Ledger { message: Prepares(batch), .. } => batch.rows.len(),
             Self::Ledger { message: Votes(batch) | Commits(batch), .. } => batch.rows.len(),
             _ => 1,

@@ -8,10 +8,12 @@
 
 use borsh::BorshDeserialize;
 use meridian_model::packing::{Unpacker, put_content, put_sized};
-use meridian_model::{Few, GroupId, Identity, Outcome};
+use meridian_model::{GroupId, Identity, Outcome};
 use meridian_time::Timestamp;
 
-use super::{Answer, Batch, CallId, LedgerMessage, Message, Query, ReadMode, TokenTag, encode};
+use super::{
+    Answer, Batch, CallId, LedgerMessage, Message, Query, Slice, SliceRow, TokenTag, encode,
+};
 
 const OTHER: u8 = 0;
 const TRANSFER: u8 = 1;
@@ -19,8 +21,8 @@ const PREPARES: u8 = 2;
 const VOTES: u8 = 3;
 const COMMITS: u8 = 4;
 const CONFIRMED: u8 = 5;
-const READ: u8 = 6;
-const BALANCES: u8 = 7;
+const SLICE: u8 = 6;
+const SLICE_ROWS: u8 = 7;
 const HASTY_TRANSFER: u8 = 8;
 ///  It has a [`TokenTag`], and then the message whose tag that is.
 const BY_TOKEN: u8 = 9;
@@ -89,17 +91,9 @@ fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) ->
             put!(out, shape, group, stamp.as_nanos(), call, deadline.as_nanos(), owner, id);
             put_sized(out, |out| put_content(out, transfer));
         }
-        LedgerMessage::Ask {
-            call,
-            stamp,
-            deadline,
-            query: Query::Balances { ref wallets, how },
-            ..
-        } => {
-            put!(out, READ, group, stamp.as_nanos(), call, deadline.as_nanos());
-            encode(&how, out);
-            put!(out, count(wallets));
-            wallets.iter().for_each(|wallet| put!(out, wallet));
+        LedgerMessage::Ask { call, stamp, deadline, query: Query::Slice(ref slice), .. } => {
+            put!(out, SLICE, group, stamp.as_nanos(), call, deadline.as_nanos());
+            slice.put(out);
         }
         LedgerMessage::Prepares(ref batch) => {
             put!(out, PREPARES, group);
@@ -130,18 +124,13 @@ fn put_answer(
         Answer::Outcome(outcome) if *outcome == Outcome::confirmed(after) => {
             put!(out, CONFIRMED, group, after.as_nanos(), call);
         }
-        Answer::Balances(balances) => {
-            put!(out, BALANCES, group, after.as_nanos(), call, count(balances));
-            balances.iter().for_each(|balance| put!(out, balance));
+        Answer::Slice(rows) => {
+            put!(out, SLICE_ROWS, group, after.as_nanos(), call);
+            SliceRow::put_all(rows, out);
         }
         _ => return false,
     }
     true
-}
-
-#[inline(always)]
-fn count<T>(list: &[T]) -> u16 {
-    list.len().try_into().expect("every list that is encoded has a checked length")
 }
 
 /// Reads the next message into `place`. None if it is malformed, and no input makes it panic.
@@ -191,18 +180,11 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
                 },
             );
         }
-        READ => {
-            let call = (take!(input, u64), take!(input, i64));
-            let how = ReadMode::deserialize(&mut input.0).ok()?;
-            let wallets = take_list(input, |input| Some(take!(input, u64)))?;
-            *place = ask(call, Query::Balances { wallets, how });
+        SLICE => {
+            *place = ask((take!(input, u64), take!(input, i64)), Query::Slice(Slice::take(input)?))
         }
         CONFIRMED => *place = answer(take!(input, u64), Answer::Outcome(Outcome::confirmed(time))),
-        BALANCES => {
-            let call = take!(input, u64);
-            let balances = take_list(input, |input| Some(take!(input, i64)))?;
-            *place = answer(call, Answer::Balances(balances));
-        }
+        SLICE_ROWS => *place = answer(take!(input, u64), Answer::Slice(SliceRow::take_all(input)?)),
         _ => return None,
     }
     Some(())
@@ -226,22 +208,13 @@ fn take_identity(input: &mut Unpacker) -> Option<Identity> {
     Some(Identity { owner: take!(input, u64), id: take!(input, u128) })
 }
 
-#[inline(always)]
-fn take_list<T>(input: &mut Unpacker, item: impl Fn(&mut Unpacker) -> Option<T>) -> Option<Few<T>> {
-    let mut list = Few::default();
-    for _ in 0..take!(input, u16) {
-        list.push(item(input)?);
-    }
-    Some(list)
-}
-
 #[cfg(test)]
 mod tests {
-    use meridian_model::{Currency, Leg, Transfer};
+    use meridian_model::{Currency, Few, Leg, Transfer};
 
     use super::*;
     use crate::ports::Serial;
-    use crate::wire::{AttemptId, PlanRequest, Stamped, StampedHead, Vote};
+    use crate::wire::{AttemptId, PlanRequest, ReadMode, Stamped, StampedHead, Vote};
 
     /// One of each packed shape, and then some that come close to one.
     fn messages(n: u64) -> Vec<Message> {
@@ -270,6 +243,16 @@ mod tests {
             tell(LedgerMessage::Votes(stamps.clone())),
             tell(LedgerMessage::Commits(stamps)),
             answer(Answer::Outcome(Outcome::confirmed(time))),
+            ask(Query::Slice(Slice {
+                how: strong,
+                wallets: (0..5).map(|at| n >> at).collect(),
+                places: (0..5).collect(),
+            })),
+            answer(Answer::Slice(
+                (0..4)
+                    .map(|place| SliceRow { place, balance: n as i64, from: time, until: other })
+                    .collect(),
+            )),
             ask(Query::Balances {
                 wallets: (0..5).map(|at| n >> at).collect(),
                 how: modes[n as usize % modes.len()],

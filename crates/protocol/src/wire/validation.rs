@@ -9,7 +9,7 @@ use meridian_model::{
 };
 use meridian_time::Timestamp;
 
-use super::{AttemptId, Batch, LedgerMessage, Message, Prepare, Query, Vote};
+use super::{AttemptId, Batch, LedgerMessage, Message, Prepare, Query, ReadMode, Slice, Vote};
 
 /// In the year 2225. Each stamp must be above the last, so there has to be room above any that is taken.
 const TIMESTAMP_MAX: Timestamp = Timestamp::from_nanos(i64::MAX / 8 * 7);
@@ -20,6 +20,9 @@ impl Message {
         match *self {
             Self::Ledger { group, ref message } => {
                 group < sharding.groups && Recipient { group, sharding }.takes(message)
+            }
+            Self::Answer { group, answer: super::Answer::Slice(ref rows), .. } => {
+                group < sharding.groups && rows.iter().all(|it| it.from <= TIMESTAMP_MAX)
             }
             Self::Answer { group, after, .. } => group < sharding.groups && after <= TIMESTAMP_MAX,
             Self::Leading { group, .. }
@@ -135,6 +138,12 @@ impl Recipient {
             }
             Query::Lookup(identity) | Query::Reference(identity) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
+            Query::Slice(Slice { how, wallets, places }) => {
+                matches!(how, ReadMode::Waiting | ReadMode::Strong(_))
+                    && places.len() == wallets.len()
+                    && places.iter().all(|&it| usize::from(it) < Slice::PLACES_MAX)
+                    && holds_all(wallets, Slice::PLACES_MAX)
+            }
             Query::Scan { scan, .. } => scan.wallet().is_none_or(|wallet| self.holds(wallet)),
             Query::Newest(_) => true,
         }

@@ -7,7 +7,9 @@
 use std::hash::Hash;
 
 use meridian_engine::{Input, Reading, RequestTime, Requests, TokenId};
-use meridian_model::{Endpoint, Failure, Kind, NodeId, Reason, Reply, Request, Transfer};
+use meridian_model::{
+    Conditions, Endpoint, Failure, Kind, NodeId, Reason, Reply, Request, SmallRequest, Transfer,
+};
 use meridian_time::{Span, Timestamp};
 
 use super::World;
@@ -79,7 +81,13 @@ impl World {
         self.nodes[usize::from(to.node)].process.as_ref()?;
         let id = self.calls.len();
         self.narrate(format_args!("call {id} asks node {}.{}: {request:?}", to.node, to.lane));
-        self.deliver(to, Input::Requests(Requests::one(id as u64, request.clone(), time)));
+        let mut requests = Requests::one(id as u64, request.clone(), time);
+        // As by a stream, and otherwise as by a call of its own.
+        if let Some(small) = SmallRequest::of(&request).filter(|_| !id.is_multiple_of(3)) {
+            requests.requests.clear();
+            requests.small.push(small, Conditions::default());
+        }
+        self.deliver(to, Input::Requests(requests));
         let (start, life) = (self.now, self.nodes[usize::from(to.node)].life);
         self.calls.push(Call {
             request,

@@ -155,7 +155,9 @@ impl World {
             let own = stored.extract_if(.., |it| self.topology.endpoint(id, it.group) == me);
             let own: Vec<_> = own.collect();
             let tails = Tails::of(&own);
+            let unpacking = [0, 0, 10, 50][config.seed as usize % 4];
             let mut engine = Engine::new(config, disk.clone(), own);
+            engine.unpack_at_random(unpacking);
             engine.recall_past(past);
             nonces.iter().filter(|it| it.0.0 == lane).for_each(|it| engine.restore_nonces(*it.1));
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {

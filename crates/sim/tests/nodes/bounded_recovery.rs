@@ -123,7 +123,8 @@ fn reads_wait_quietly_behind_a_prepare_that_is_stuck() -> Result<(), Violation> 
     let reads = stage.read(&fronts, &[merchant; 20]);
     stage.world.run_for(Span::from_secs(3))?;
     assert_eq!(stage.answered(reads.clone()), 0, "the Prepare should block them");
-    assert_eq!(stage.count("reads_blocked") - blocked, reads.len() as u64, "each waits once");
+    let waiting = stage.count("reads_blocked") - blocked;
+    assert_eq!(waiting, fronts.len() as u64, "the one question of each front waits once");
     assert!(stage.count("resends") <= 3 * reads.len() as u64);
     // The cut itself opens a few, to other witnesses and voters. The readers must open none.
     let opened = stage.world.direct_links() - links;

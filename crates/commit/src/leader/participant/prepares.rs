@@ -207,7 +207,7 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     fn would_hold_up_reads(&self, owner: Endpoint, postings: &[Posting]) -> bool {
         self.lane.peers.is_laggard(self.lane.turn, owner, self.lane.disk_wait)
-            && postings.iter().any(|it| self.leadership.reads.blocked.wait_for(it.slot))
+            && postings.iter().any(|it| self.leadership.reads.wait_for(it.slot))
     }
 
     fn schedule_remote(

@@ -42,9 +42,9 @@ struct BlockedRead {
 }
 
 #[derive(Clone, Copy)]
-struct Read {
-    at: Timestamp,
-    confirmation: Option<Confirmation>,
+pub(super) struct Read {
+    pub at: Timestamp,
+    pub confirmation: Option<Confirmation>,
 }
 
 impl Read {
@@ -53,7 +53,7 @@ impl Read {
     }
 }
 
-/// Under a heavy load half of all reads wait, nearly all for one popular wallet. Those need no box.
+/// Nearly all are wallets that have left their slices. Those need no box.
 enum Kept {
     Balance(WalletId),
     Other(Box<Query>),
@@ -134,6 +134,12 @@ impl BlockedReads {
 
     pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
         self.queues.values().flat_map(Queue::places).map(|(_, caller)| caller.front)
+    }
+
+    /// Whether a strong read of this caller's waits already.
+    #[inline]
+    pub(super) fn has_strong(&self, caller: Caller) -> bool {
+        self.len > 0 && self.strong.contains_key(&caller)
     }
 
     /// Whether any is held up by a claim on this wallet.
@@ -218,7 +224,12 @@ pub struct Served([Option<(Slot, Timestamp, i64)>; 8]);
 
 impl Served {
     #[inline]
-    fn balance(&mut self, book: &impl Book, slot: Slot, at: Timestamp) -> Result<i64, Unreadable> {
+    pub(super) fn balance(
+        &mut self,
+        book: &impl Book,
+        slot: Slot,
+        at: Timestamp,
+    ) -> Result<i64, Unreadable> {
         let place = &mut self.0[slot as usize % 8];
         match *place {
             Some((served, then, balance)) if (served, then) == (slot, at) => Ok(balance),
@@ -229,15 +240,15 @@ impl Served {
 
 impl<B: Book> Leader<'_, B> {
     pub(crate) fn read(&mut self, caller: Caller, at: Timestamp, query: &Query) {
-        if query.is_strong() && self.leadership.reads.blocked.strong.contains_key(&caller) {
+        if query.is_strong() && self.leadership.reads.blocked.has_strong(caller) {
             return;
         }
-        self.leadership.floor = self.leadership.floor.max(at);
         // The scans that follow a strong timestamp would each need an entry for this.
         if matches!(query, Query::Scan { .. } | Query::Newest(_)) {
+            self.leadership.floor = self.leadership.floor.max(at);
             self.close(at);
-        } else if at + self.lane.turn.profile.lease_renewal > self.leadership.reads.lease_asked {
-            self.renew_lease(at);
+        } else {
+            self.raise_floor_for_read(at);
         }
         let mut read = Read { at, confirmation: None };
         read.confirmation = query.is_strong().then(|| self.begin_strong_read(&mut read.at, query));
@@ -246,20 +257,45 @@ impl<B: Book> Leader<'_, B> {
         match result {
             Ok((after, answer)) => self.answer_read(caller, read, after, answer),
             Err(Obstacle::Bulk) => self.read_later(caller, at, query),
-            Err(_) if self.leadership.reads.blocked.len() >= self.waiting_reads_max() => {
-                self.answer(caller, at, Answer::Again);
-            }
             Err(obstacle) => {
-                let blocked =
-                    BlockedRead { query: Kept::new(query), read, since: self.lane.turn.now };
-                let is_new = self.leadership.reads.blocked.insert(obstacle, caller, blocked);
+                let is_new = self.block(caller, read, Kept::new(query), obstacle);
                 self.lane.turn.counters.reads_blocked += u64::from(is_new);
             }
         }
     }
 
-    /// As many as there may be open Prepares, since all the cluster's lanes read a popular wallet. A read
-    /// that is turned away comes again, and then shares its question with no other.
+    #[inline]
+    pub(super) fn raise_floor_for_read(&mut self, at: Timestamp) {
+        self.leadership.floor = self.leadership.floor.max(at);
+        if at + self.lane.turn.profile.lease_renewal > self.leadership.reads.lease_asked {
+            self.renew_lease(at);
+        }
+    }
+
+    /// Returns whether it has taken a new place.
+    fn block(&mut self, caller: Caller, read: Read, query: Kept, obstacle: Obstacle) -> bool {
+        if self.leadership.reads.blocked.len() >= self.waiting_reads_max() {
+            self.answer(caller, read.at, Answer::Again);
+            return false;
+        }
+        let blocked = BlockedRead { query, read, since: self.lane.turn.now };
+        self.leadership.reads.blocked.insert(obstacle, caller, blocked)
+    }
+
+    /// For a wallet that leaves its slice.
+    pub(super) fn block_balance(
+        &mut self,
+        caller: Caller,
+        read: Read,
+        wallet: WalletId,
+        obstacle: Obstacle,
+    ) {
+        if !self.leadership.reads.blocked.has_strong(caller) {
+            self.block(caller, read, Kept::Balance(wallet), obstacle);
+        }
+    }
+
+    /// As many as there may be open Prepares, since all the cluster's lanes read a popular wallet.
     #[inline]
     pub(super) fn waiting_reads_max(&self) -> usize {
         4 * self.lane.turn.config.limits.requests
@@ -315,11 +351,22 @@ impl<B: Book> Leader<'_, B> {
     /// No successor stamps at or below this. A read that moves up asks for no lease, since its
     /// timestamp may be ahead of the clocks, but the log is about to reach it.
     #[inline]
-    fn readable(&self) -> Timestamp {
+    pub(super) fn readable(&self) -> Timestamp {
         self.leadership.reads.lease_end.max(self.ledger.state.closed)
     }
 
+    #[inline(always)]
+    pub(super) fn require_lease(&mut self, at: Timestamp) -> Result<(), Obstacle> {
+        if at <= self.readable() || !self.lane.turn.keeps(Safeguard::Lease) {
+            return Ok(());
+        }
+        // It may have moved up to a Commit that was left to ride on a later entry.
+        self.leadership.batch_awaited |= self.leadership.needs_batch_to_reach(at);
+        Err(Obstacle::Lease)
+    }
+
     pub(crate) fn retry_reads(&mut self) {
+        self.retry_slices();
         let (now, readable) = (self.lane.turn.now, self.readable());
         let Leadership { reads: Reads { blocked: reads, .. }, escrow, .. } = &mut *self.leadership;
         reads.mark_others_dirty();
@@ -381,13 +428,9 @@ impl<B: Book> Leader<'_, B> {
                     None => Obstacle::Other,
                 })
             }
-            Query::Balances { wallets, how } if leased => {
+            Query::Balances { wallets, how } => {
+                self.require_lease(at)?;
                 Ok((at, self.balances(wallets, at, *how)?))
-            }
-            Query::Balances { .. } => {
-                // It may have moved up to a Commit that was left to ride on a later entry.
-                self.leadership.batch_awaited |= self.leadership.needs_batch_to_reach(at);
-                Err(Obstacle::Lease)
             }
             Query::Lookup(_) if !leased && !self.lane.turn.keeps(Safeguard::LookupRound) => {
                 Err(Obstacle::Lease)

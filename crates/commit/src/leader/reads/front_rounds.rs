@@ -45,7 +45,15 @@ impl<B: Book> Leader<'_, B> {
             rounds.expiries.push_back((now + self.lane.turn.profile.silence, round));
             self.lane.turn.counters.front_rounds += 1;
         }
+        self.send_slices_of(round);
         self.wake_reads_of(round);
+    }
+
+    /// For a read that waits for no Prepare.
+    #[inline]
+    pub(super) fn is_confirmed_by_front(&self, confirmation: Confirmation) -> bool {
+        let confirmed = &self.leadership.reads.unconfirmed.of_fronts.confirmed;
+        confirmation.front_round.is_some_and(|it| confirmed.contains_key(&it))
     }
 
     /// For the reads that a round of our own has confirmed first.

@@ -1,13 +1,17 @@
 //! The leader as a server of reads: under its [lease](blocked), and [confirmed by a majority](strong).
+//! Small ones come in [slices].
 
 mod blocked;
 mod front_rounds;
+mod slices;
 mod strong;
 
+use meridian_protocol::ports::Slot;
 use meridian_time::Timestamp;
 
 use super::{Leader, Leadership, RareAfterCommit};
 use blocked::{BlockedReads, Served};
+use slices::Slices;
 use strong::{Overshoots, Unconfirmed};
 
 pub struct Reads {
@@ -15,6 +19,7 @@ pub struct Reads {
     pub(super) lease_end: Timestamp,
     lease_asked: Timestamp,
     pub(super) blocked: BlockedReads,
+    pub(super) slices: Slices,
     /// Something has happened that a blocked read may have been waiting for.
     pub(super) are_dirty: bool,
     served: Served,
@@ -25,11 +30,17 @@ pub struct Reads {
 }
 
 impl Reads {
+    /// Whether any is held up by a claim on this wallet.
+    pub(super) fn wait_for(&self, slot: Slot) -> bool {
+        self.blocked.wait_for(slot) || self.slices.wait_for(slot)
+    }
+
     pub(super) fn new(seed: u64) -> Self {
         Self {
             lease_end: Timestamp::ZERO,
             lease_asked: Timestamp::ZERO,
             blocked: BlockedReads::new(seed),
+            slices: Slices::default(),
             are_dirty: false,
             served: Served::default(),
             overshoots: Overshoots::default(),

@@ -154,8 +154,7 @@ impl<B: Book> Leader<'_, B> {
     /// For a strong read that has just arrived. Moves `at` up to what is posted on its wallets.
     #[inline]
     pub(super) fn begin_strong_read(&self, at: &mut Timestamp, query: &Query) -> Confirmation {
-        // We vote for what we have applied, and followers for what we have announced.
-        let voted = self.closed_after(self.leadership.reads.announced_ahead);
+        let voted = self.voted();
         let (asked, mut awaited) = (*at, Some(voted));
         if let Query::Balances { wallets, .. } = query {
             awaited = None;
@@ -165,11 +164,23 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         Confirmation {
-            round: self.leadership.reads.unconfirmed.begun + 1,
-            front_round: query.front_round(),
             has_moved_up: *at > asked,
             voted: awaited,
+            ..self.confirmation(query.front_round())
         }
+    }
+
+    /// For a strong read that has just arrived, and waits for no Prepare.
+    #[inline]
+    pub(super) fn confirmation(&self, front_round: Option<FrontRound>) -> Confirmation {
+        let round = self.leadership.reads.unconfirmed.begun + 1;
+        Confirmation { round, front_round, has_moved_up: false, voted: None }
+    }
+
+    /// No Prepare above this has a vote. We vote for what we have applied, and followers for what we have announced.
+    #[inline]
+    pub(super) fn voted(&self) -> Timestamp {
+        self.closed_after(self.leadership.reads.announced_ahead)
     }
 
     /// The highest stamp in what we have applied and in so many entries more. Stamps rise along the log.
@@ -181,7 +192,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// The stamp of the wallet's last open Prepare up to `voted` that may have committed without our knowing.
     #[inline]
-    fn last_decided_elsewhere(&self, slot: Slot, voted: Timestamp) -> Option<Timestamp> {
+    pub(super) fn last_decided_elsewhere(&self, slot: Slot, voted: Timestamp) -> Option<Timestamp> {
         let Leadership { escrow, participant, inherited_below, .. } = &*self.leadership;
         let is_ours = |prepare| {
             prepare >= *inherited_below && participant.remote_attempts.get(prepare).is_none()
@@ -194,7 +205,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// At or above `at`, the wallet's opening, and its commits that were prepared up to `voted`.
     #[inline]
-    fn move_up(&self, at: Timestamp, slot: Slot, voted: Timestamp) -> Timestamp {
+    pub(super) fn move_up(&self, at: Timestamp, slot: Slot, voted: Timestamp) -> Timestamp {
         let book = &self.ledger.book;
         let (at, posted) = (at.max(book.account(slot).opened_at), book.ceiling(slot));
         if posted <= at {
@@ -253,6 +264,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(crate) fn answer_confirmed(&mut self) {
+        self.send_confirmed_slices();
         while let Some(first) = self.leadership.reads.unconfirmed.answers.first_entry()
             && *first.key() <= self.leadership.reads.unconfirmed.confirmed
         {

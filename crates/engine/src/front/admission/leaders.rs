@@ -15,20 +15,29 @@ use crate::lane::Lane;
 /// Of the groups that a request needs, the one that is likeliest to hold it up: one with no known
 /// leader, or else one that another lane leads. Were it counted against a healthy group too, a dead
 /// one would fill that group's window.
+#[inline(always)]
+pub fn riskiest(lane: &Lane, groups: impl Iterator<Item = GroupId>) -> Option<GroupId> {
+    let (mut riskiest, mut most) = (None, 0);
+    for group in groups {
+        let risk =
+            lane.peers.routes.leader(group).map_or(2, |it| u8::from(it != lane.turn.config.me));
+        if risk >= most {
+            (riskiest, most) = (Some(group), risk);
+        }
+    }
+    riskiest
+}
+
 #[inline]
 pub fn window_for(lane: &Lane, request: &Request) -> GroupId {
     let sharding = lane.turn.config.topology.sharding;
-    let risk = |&group: &GroupId| match lane.peers.routes.leader(group) {
-        None => 2,
-        Some(leader) => u8::from(leader != lane.turn.config.me),
-    };
     let group = match request {
         Request::Transfer(transfer) => {
-            transfer.named_wallets().map(|wallet| sharding.group_of(wallet)).max_by_key(risk)
+            riskiest(lane, transfer.named_wallets().map(|wallet| sharding.group_of(wallet)))
         }
         Request::Balances { wallets, at: ReadAt::Strong | ReadAt::Leased | ReadAt::Unblocked }
         | Request::Settled { wallets } => {
-            wallets.iter().map(|&wallet| sharding.group_of(wallet)).max_by_key(risk)
+            riskiest(lane, wallets.iter().map(|&wallet| sharding.group_of(wallet)))
         }
         Request::Open { wallets, .. } => wallets.first().map(|&it| sharding.group_of(it)),
         Request::Lookup(identity) | Request::Find(identity) | Request::Reference(identity) => {

@@ -22,19 +22,35 @@ impl Share {
 pub struct Shares {
     /// A cluster has only so many tokens, so none is ever taken out.
     tokens: FxHashMap<TokenId, Share>,
+    /// The last token whose share has changed. That in `tokens` is older. Requests come in long runs of one token.
+    last: (TokenId, Share),
     /// If its share falls below another's, that one takes its place with its next change.
     heaviest: (TokenId, Share),
 }
 
 impl Shares {
-    #[inline]
+    #[inline(always)]
     pub fn of(&self, token: TokenId) -> Share {
+        if token == self.last.0 { self.last.1 } else { self.stored(token) }
+    }
+
+    #[inline(never)]
+    fn stored(&self, token: TokenId) -> Share {
         self.tokens.get(&token).copied().unwrap_or_default()
     }
 
-    #[inline]
+    #[inline(never)]
+    fn turn_to(&mut self, token: TokenId) {
+        self.tokens.insert(self.last.0, self.last.1);
+        self.last = (token, self.stored(token));
+    }
+
+    #[inline(always)]
     pub fn change(&mut self, token: TokenId, change: impl FnOnce(&mut Share)) {
-        let share = self.tokens.entry(token).or_default();
+        if token != self.last.0 {
+            self.turn_to(token);
+        }
+        let share = &mut self.last.1;
         change(share);
         if token == self.heaviest.0 || share.held() > self.heaviest.1.held() {
             self.heaviest = (token, *share);

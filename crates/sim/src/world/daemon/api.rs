@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_api::{AnswersBuilder, Spacing, Transit, pb};
 use meridian_client::{Cause, Event};
 use meridian_engine::{RequestTime, Standing, TokenId};
-use meridian_model::{NodeId, NodeInfo, Reply, Request};
+use meridian_model::{Conditions, NodeId, NodeInfo, Reply, Request};
 use meridian_node::policy;
 use meridian_time::Span;
 
@@ -121,7 +121,7 @@ impl World {
                     self.send_to_client(stream, Event::Routes(self.routes_of(node)), took);
                 }
                 ToNode::Batch(_) if is_denied => _ = work.replies.entry(stream).or_default(),
-                ToNode::Batch(mut batch) => {
+                ToNode::Batch(batch) => {
                     *open.entry(stream).or_default() += batch.items();
                     if batch.ping {
                         work.replies.entry(stream).or_default();
@@ -132,25 +132,24 @@ impl World {
                     let (transit, spacing) = api.transits.entry(stream).or_default();
                     crew.note_batch(spacing, &batch);
                     let sent = read - transit.of(batch.sent_micros, read);
-                    let mut times =
-                        batch.take_millis_left().zip(batch.take_seen()).map(|(left, seen)| {
-                            RequestTime {
-                                sent,
-                                seen,
-                                token: stream.client as TokenId,
-                                deadline: sent + Span::from_millis(left.into()),
-                            }
-                        });
-                    let each = |tag, request| match (request, times.next().expect("each has one")) {
-                        (Ok(request), time) => {
-                            requests.push((Caller { stream, tag }, request, time))
+                    let mut each = |tag, request, Conditions { millis_left, seen }| match request {
+                        Ok(request) => {
+                            let (token, deadline) = (
+                                stream.client as TokenId,
+                                sent + Span::from_millis(millis_left.into()),
+                            );
+                            requests.push((
+                                Caller { stream, tag },
+                                request,
+                                RequestTime { sent, seen, token, deadline },
+                            ))
                         }
-                        (Err(invalid), _) => {
+                        Err(invalid) => {
                             let reply = Reply::Failed(meridian_model::Failure::Invalid(invalid));
                             work.replies.entry(stream).or_default().push((tag, reply));
                         }
                     };
-                    batch.for_each_request(each).expect("the client's batches are well formed");
+                    batch.give_to(&mut each).expect("the client's batches are well formed");
                 }
             }
         }

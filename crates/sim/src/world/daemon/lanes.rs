@@ -28,7 +28,9 @@ impl World {
                 self.lay_out_relays(to.node, topology);
                 false
             }
-            Input::Requests(Requests { requests, .. }) => {
+            Input::Requests(Requests { requests, small, .. }) => {
+                let unpacked = small.iter().map(|it| it.0.into());
+                let requests = Vec::from_iter(unpacked.chain(requests.iter().cloned()));
                 let crew = &mut self.daemon(to.node).crew;
                 requests.iter().for_each(|request| crew.count_request(request));
                 let lane = self.lane(to);
@@ -102,7 +104,7 @@ impl World {
         (lane.is_due, lane.is_turning, lane.arrived) = (false, true, 0);
         for input in &lane.inbox {
             match input {
-                Input::Requests(it) => took += costs.message * it.requests.len() as i64,
+                Input::Requests(it) => took += costs.message * it.count() as i64,
                 Input::Frame { .. } => took += costs.frame,
                 _ => {}
             }

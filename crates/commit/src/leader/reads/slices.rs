@@ -1,0 +1,291 @@
+//! A *slice* is all that one batch of a front's small reads asks of this group.
+//!
+//! Each wallet in it is a read of its own, under the rules of [`blocked`](super::blocked) and [`strong`](super::strong).
+//! But the slice takes one pass, waits once for its confirmation, and is answered in a few messages: one with the
+//! wallets that nothing held up, and more as the claims on the others end.
+//! A wallet that waits for long, or for anything unusual, leaves the slice and waits singly.
+//!
+//! An answer also says for how long the balance stays the same. **With no later posting, that is up to the floor, the
+//! lease and the wallet's oldest claim.** So a read whose other wallet has moved up seldom has to ask again.
+//! `models/slices.pml` has that rule.
+
+use std::collections::VecDeque;
+
+use meridian_model::{Endpoint, Few, WalletId};
+use meridian_protocol::Caller;
+use meridian_protocol::ports::{Book, Safeguard, Slot};
+use meridian_protocol::wire::{Answer, FrontRound, Query, ReadMode, Slice, SliceRow};
+use meridian_time::{Span, Timestamp};
+
+use super::Leader;
+use super::blocked::{Obstacle, Read};
+use super::strong::Confirmation;
+
+/// A slice looks at its blocked wallets at each event, and so only this often. They then wait where that costs nothing.
+const LOOKS_MAX: u8 = 24;
+
+/// A wallet of a slice that has no answer yet.
+#[derive(Clone, Copy)]
+struct Pending {
+    wallet: WalletId,
+    slot: Slot,
+    place: u16,
+    at: Timestamp,
+    /// As [`Confirmation::voted`].
+    voted: Option<Timestamp>,
+}
+
+struct OpenSlice {
+    caller: Caller,
+    at: Timestamp,
+    confirmation: Option<Confirmation>,
+    unsent: Few<SliceRow>,
+    pending: Vec<Pending>,
+    looks: u8,
+}
+
+impl OpenSlice {
+    fn len(&self) -> usize {
+        self.unsent.len() + self.pending.len()
+    }
+
+    fn caller_of(&self, place: u16) -> Caller {
+        Caller { call: Slice::call_of(self.caller.call, place), ..self.caller }
+    }
+}
+
+#[derive(Default)]
+pub struct Slices {
+    /// In the order of their rounds.
+    unconfirmed: VecDeque<OpenSlice>,
+    unconfirmed_wallets: usize,
+    /// Those that may be answered, and have wallets that are blocked.
+    confirmed: Vec<OpenSlice>,
+}
+
+impl Slices {
+    pub fn are_blocked(&self) -> bool {
+        !self.confirmed.is_empty()
+    }
+
+    /// Whether any is held up by a claim on this wallet.
+    pub fn wait_for(&self, slot: Slot) -> bool {
+        self.unconfirmed
+            .iter()
+            .chain(&self.confirmed)
+            .flat_map(|it| &it.pending)
+            .any(|it| it.slot == slot)
+    }
+
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        self.unconfirmed.iter().chain(&self.confirmed).map(|it| it.caller.front)
+    }
+}
+
+impl<B: Book> Leader<'_, B> {
+    pub(crate) fn read_slice(&mut self, caller: Caller, at: Timestamp, asked: &Slice) {
+        if self.leadership.reads.slices.unconfirmed_wallets >= self.waiting_reads_max() {
+            return self.answer(caller, at, Answer::Again);
+        }
+        self.raise_floor_for_read(at);
+        let (confirmation, voted) = match asked.how {
+            ReadMode::Strong(round) => (Some(self.confirmation(round)), Some(self.voted())),
+            _ => (None, None),
+        };
+        let (unsent, pending) = (Few::default(), vec![]);
+        let mut slice = OpenSlice { caller, at, confirmation, unsent, pending, looks: 0 };
+        slice.unsent.reserve_exact(asked.wallets.len());
+        let is_leased = at <= self.readable() || !self.lane.turn.keeps(Safeguard::Lease);
+        // What a far front's round shows differs from one blocked wallet to the next.
+        let may_wait = confirmation.is_none_or(|it| it.front_round.is_none());
+        let may_wait = may_wait && !self.lane.turn.unpacks_at_random();
+        let settled = self.settled_until().max(at);
+        for (&wallet, &place) in asked.wallets.iter().zip(asked.places.iter()) {
+            let (book, escrow) = (&self.ledger.book, &self.leadership.escrow);
+            let Some(slot) = book.find(wallet).filter(|_| is_leased) else {
+                self.read_singly(slice.caller_of(place), at, wallet, asked.how);
+                continue;
+            };
+            let account = book.account(slot);
+            let is_old = account.opened_at <= at;
+            if is_old && book.ceiling(slot) <= at && escrow.oldest_claim(slot).is_none() {
+                let balance = account.balance;
+                slice.unsent.push(SliceRow { place, balance, from: at, until: settled });
+            } else if is_old && may_wait {
+                let pending = Pending { wallet, slot, place, at, voted: None };
+                self.read_busy_wallet(&mut slice, pending, voted);
+            } else {
+                self.read_singly(slice.caller_of(place), at, wallet, asked.how);
+            }
+        }
+        self.lane.turn.counters.reads_blocked += slice.pending.len() as u64;
+        match confirmation {
+            _ if slice.len() == 0 => {}
+            Some(confirmation) if !self.is_confirmed_by_front(confirmation) => {
+                let reads = &mut self.leadership.reads;
+                reads.unconfirmed.ask_majority(confirmation);
+                reads.slices.unconfirmed_wallets += slice.len();
+                reads.slices.unconfirmed.push_back(slice);
+            }
+            _ => self.send_slice(slice),
+        }
+    }
+
+    #[cold]
+    fn read_singly(&mut self, caller: Caller, at: Timestamp, wallet: WalletId, how: ReadMode) {
+        self.lane.turn.counters.reads_unpacked += 1;
+        self.read(caller, at, &Query::Balances { wallets: [wallet].into_iter().collect(), how });
+    }
+
+    /// For one that has a claim or a later posting. `voted` is set if the read is strong.
+    #[inline]
+    fn read_busy_wallet(
+        &mut self,
+        slice: &mut OpenSlice,
+        mut it: Pending,
+        voted: Option<Timestamp>,
+    ) {
+        if let Some(voted) = voted {
+            if self.leadership.reads.blocked.has_strong(slice.caller_of(it.place)) {
+                return;
+            }
+            it.at = self.move_up(it.at, it.slot, voted);
+            it.voted = self.last_decided_elsewhere(it.slot, voted);
+        }
+        match self.try_wallet(&mut it) {
+            Ok(row) => slice.unsent.push(row),
+            Err(Obstacle::Claim(_)) => slice.pending.push(it),
+            Err(obstacle) => {
+                self.lane.turn.counters.reads_blocked += 1;
+                self.wait_singly(slice, it, obstacle)
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn try_wallet(&mut self, it: &mut Pending) -> Result<SliceRow, Obstacle> {
+        let claim = self.leadership.escrow.oldest_claim(it.slot).unwrap_or(Timestamp::MAX);
+        if let Some(voted) = it.voted {
+            if claim <= voted {
+                return Err(Obstacle::Claim(it.slot));
+            }
+            (it.at, it.voted) = (self.move_up(it.at, it.slot, voted), None);
+        }
+        self.require_lease(it.at)?;
+        if claim <= it.at {
+            return Err(Obstacle::Claim(it.slot));
+        }
+        let book = &self.ledger.book;
+        let (balance, until) = match book.ceiling(it.slot) <= it.at {
+            true => {
+                (book.account(it.slot).balance, self.settled_until().min(claim - Span::NANOSECOND))
+            }
+            false => (self.leadership.reads.served.balance(book, it.slot, it.at)?, it.at),
+        };
+        Ok(SliceRow { place: it.place, balance, from: it.at, until: until.max(it.at) })
+    }
+
+    /// Neither we nor a successor will stamp anything new at or below this.
+    #[inline]
+    fn settled_until(&self) -> Timestamp {
+        self.leadership.floor.min(self.readable())
+    }
+
+    #[cold]
+    fn wait_singly(&mut self, slice: &OpenSlice, it: Pending, obstacle: Obstacle) {
+        self.lane.turn.counters.reads_unpacked += 1;
+        let has_moved_up = it.at > slice.at;
+        let confirmation =
+            slice.confirmation.map(|of| Confirmation { voted: it.voted, has_moved_up, ..of });
+        confirmation.inspect(|&it| self.leadership.reads.unconfirmed.ask_majority(it));
+        self.block_balance(
+            slice.caller_of(it.place),
+            Read { at: it.at, confirmation },
+            it.wallet,
+            obstacle,
+        );
+    }
+
+    /// For one that is confirmed. It stays open if some of its wallets are blocked.
+    fn send_slice(&mut self, mut slice: OpenSlice) {
+        self.send_rows(&mut slice);
+        if !slice.pending.is_empty() {
+            self.leadership.reads.slices.confirmed.push(slice);
+        }
+    }
+
+    #[inline]
+    fn send_rows(&mut self, slice: &mut OpenSlice) {
+        if !slice.unsent.is_empty() {
+            self.answer(slice.caller, slice.at, Answer::Slice(std::mem::take(&mut slice.unsent)));
+        }
+    }
+
+    fn look_again(&mut self, slice: &mut OpenSlice) {
+        slice.looks = slice.looks.saturating_add(1);
+        let may_wait = slice.looks < LOOKS_MAX && !self.lane.turn.unpacks_at_random();
+        let mut pending = std::mem::take(&mut slice.pending);
+        let count = pending.len();
+        pending.retain_mut(|it| {
+            match self.try_wallet(it) {
+                Ok(row) => {
+                    if slice.unsent.is_empty() {
+                        slice.unsent.reserve_exact(count);
+                    }
+                    slice.unsent.push(row)
+                }
+                Err(Obstacle::Claim(_)) if may_wait => return true,
+                Err(obstacle) => self.wait_singly(slice, *it, obstacle),
+            }
+            false
+        });
+        slice.pending = pending;
+    }
+
+    /// After an event that may have ended a claim.
+    pub(super) fn retry_slices(&mut self) {
+        let mut slices = std::mem::take(&mut self.leadership.reads.slices.confirmed);
+        slices.retain_mut(|slice| {
+            self.look_again(slice);
+            self.send_rows(slice);
+            !slice.pending.is_empty()
+        });
+        self.leadership.reads.slices.confirmed = slices;
+    }
+
+    /// So a quiet group, which has few events, keeps no slice open for long either.
+    pub(crate) fn age_slices(&mut self) {
+        for slice in &mut self.leadership.reads.slices.confirmed {
+            slice.looks = slice.looks.saturating_add(LOOKS_MAX / 2);
+        }
+    }
+
+    #[inline]
+    pub(super) fn send_confirmed_slices(&mut self) {
+        let round = self.leadership.reads.unconfirmed.confirmed;
+        let is_confirmed = |it: &mut OpenSlice| it.confirmation.is_none_or(|it| it.round <= round);
+        while let Some(slice) = self.leadership.reads.slices.unconfirmed.pop_front_if(is_confirmed)
+        {
+            self.confirm_slice(slice);
+        }
+    }
+
+    pub(super) fn send_slices_of(&mut self, round: FrontRound) {
+        let mut at = 0;
+        while let Some(slice) = self.leadership.reads.slices.unconfirmed.get(at) {
+            if slice.confirmation.is_none_or(|it| it.front_round != Some(round)) {
+                at += 1;
+            } else if let Some(slice) = self.leadership.reads.slices.unconfirmed.remove(at) {
+                self.confirm_slice(slice);
+            }
+        }
+    }
+
+    fn confirm_slice(&mut self, mut slice: OpenSlice) {
+        self.leadership.reads.slices.unconfirmed_wallets -= slice.len();
+        if !slice.pending.is_empty() {
+            self.look_again(&mut slice);
+        }
+        self.send_slice(slice);
+    }
+}

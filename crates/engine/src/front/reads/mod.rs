@@ -1,0 +1,442 @@
+//! Small reads go in batches, even a lone one. A batch has the reads that start in one turn.
+//!
+//! It takes one stamp, sends each group one [`Slice`], and has one place at the gate. A wallet that several of its
+//! reads name is asked for once. Each read still leaves as soon as its own wallets are answered, so a blocked wallet
+//! or a slow group holds up no other read.
+//!
+//! A leader says from when and until when each balance holds. A read is answered at the lowest timestamp that all its
+//! wallets share. If there is none, it goes to a new batch at the highest to which one has moved up.
+
+mod batch;
+
+use meridian_model::{Endpoint, Failure, GroupId, Invalid, Reply, SmallRead};
+use meridian_protocol::ports::Safeguard;
+use meridian_protocol::wire::{Answer, CallId, LedgerMessage, Query, ReadMode, Slice};
+use meridian_time::{Monotonic, Timestamp};
+
+use super::asking::{is_unanswered_for_too_long, put_off};
+use super::slots::{Numbered, Slots};
+use super::{Front, Life, overdue, reply, wait_ends};
+use crate::lane::Lane;
+pub use batch::Reader;
+use batch::{Batch, Hints, Kind, Known, Leaving, Stage};
+
+/// So many batches that have ended are kept for their memory.
+const SPARES_MAX: usize = 16;
+
+pub struct Reads {
+    batches: Slots<Box<Batch>>,
+    /// Of this turn, the strong one and the leased one.
+    open: [Option<Box<Batch>>; 2],
+    len: usize,
+    hints: Hints,
+    /// These are empty between uses.
+    #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
+    spares: Vec<Box<Batch>>,
+    questions: Vec<Slice>,
+    answered: Vec<u16>,
+    moved: Vec<(Timestamp, u16)>,
+}
+
+/// Whether it names a batch of reads, or a place in one.
+#[inline(always)]
+pub fn is_batch(id: CallId) -> bool {
+    <Box<Batch>>::is_kind_of(id)
+}
+
+impl Reads {
+    pub fn new(count: u64, groups: u32) -> Self {
+        Self {
+            batches: Slots::new(count),
+            open: [None, None],
+            len: 0,
+            hints: Hints::new(groups),
+            spares: vec![],
+            questions: vec![],
+            answered: vec![],
+            moved: vec![],
+        }
+    }
+
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline]
+    pub fn reseed_ids(&mut self, counter: Monotonic) {
+        self.batches.reseed_ids(counter);
+    }
+
+    /// When the batch arrived, and whether only its stamp orders it.
+    pub fn get(&mut self, id: CallId) -> Option<(Monotonic, bool)> {
+        self.batches.get(id).map(|it| (it.arrived, it.kind == Kind::Leased))
+    }
+
+    fn insert(&mut self, lane: &Lane, mut batch: Box<Batch>) -> CallId {
+        let look_at = lane.turn.now + lane.peers.links.patience();
+        self.batches.insert(look_at, |id| {
+            batch.id = id;
+            batch
+        })
+    }
+
+    fn drop_if_finished(&mut self, id: CallId) {
+        if self.batches.get(id).is_some_and(|it| it.unfinished == 0) {
+            let mut batch = self.batches.take(id);
+            batch.clear();
+            self.spares.extend((self.spares.len() < SPARES_MAX).then_some(batch));
+        }
+    }
+}
+
+impl Front {
+    /// For one that has been admitted. `groups` are those of its wallets.
+    #[inline(always)]
+    pub(super) fn add_read(
+        &mut self,
+        lane: &mut Lane,
+        reader: Reader,
+        read: SmallRead,
+        groups: &[GroupId],
+    ) {
+        let which = usize::from(read.is_leased);
+        if !self.reads.open[which].as_ref().is_some_and(|it| it.has_room_for(groups.len())) {
+            self.open_reads(lane, read.is_leased);
+        }
+        let Reads { open, hints, len, .. } = &mut self.reads;
+        let wallets =
+            read.wallets.iter().zip(groups).map(|(&it, &group)| (it, group, Known::NOTHING));
+        open[which].as_mut().expect("it was just opened").add(hints, reader, wallets);
+        *len += 1;
+    }
+
+    #[inline(never)]
+    fn open_reads(&mut self, lane: &mut Lane, is_leased: bool) {
+        self.close_reads(lane, usize::from(is_leased));
+        let mut batch = self.reads.spares.pop().unwrap_or_default();
+        (batch.kind, batch.stage) =
+            (if is_leased { Kind::Leased } else { Kind::Strong }, Stage::Stamping);
+        (batch.arrived, batch.since) = (lane.turn.now, lane.peers.links.next_sequence());
+        self.reads.open[usize::from(is_leased)] = Some(batch);
+    }
+
+    /// Due before the turn ends, since a reading counts only for the reads that came before it.
+    #[inline]
+    pub fn close_all_reads(&mut self, lane: &mut Lane) {
+        (0..2).for_each(|which| self.close_reads(lane, which));
+    }
+
+    #[inline]
+    fn close_reads(&mut self, lane: &mut Lane, which: usize) {
+        if let Some(batch) = self.reads.open[which].take() {
+            lane.turn.counters.reads_shared += batch.shared() as u64;
+            let is_leased = batch.kind == Kind::Leased;
+            let id = self.reads.insert(lane, batch);
+            self.seek_stamp(lane, id, is_leased);
+        }
+    }
+
+    pub(super) fn stamp_reads(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
+        let Some(batch) = self.reads.batches.get(id) else { return };
+        (batch.stamp, batch.stage) = (stamp, Stage::Asking);
+        if stamp <= batch.seen || !self.revoked.is_empty() {
+            let refusals = batch.reads.iter().zip(0..).filter(|it| it.0.missing > 0).filter_map(
+                |(it, read)| {
+                    let refusal = super::refusal_of_stamp(
+                        &self.revoked,
+                        it.reader.token,
+                        it.reader.seen,
+                        stamp,
+                    );
+                    Some((read, refusal?))
+                },
+            );
+            for (read, refusal) in Vec::from_iter(refusals) {
+                self.fail_read(lane, (id, read), refusal.into());
+            }
+        }
+        self.send_slices(lane, id, true, |_| true);
+    }
+
+    /// Only a first sending may share a [round](super::rounds), which must begin after its reads did.
+    fn send_slices(
+        &mut self,
+        lane: &mut Lane,
+        id: CallId,
+        is_first: bool,
+        is_due: impl Fn(usize) -> bool,
+    ) {
+        let Some(batch) = self.reads.batches.get(id) else { return };
+        let is_strong = batch.kind == Kind::Strong && lane.turn.keeps(Safeguard::ReadRound);
+        let (stamp, deadline) = (batch.stamp, batch.deadline);
+        batch.fill_questions(&mut self.reads.questions, is_due);
+        for (mut question, slice) in self.reads.questions.drain(..).zip(&mut batch.slices) {
+            let group = slice.part.group;
+            if question.wallets.is_empty() {
+                continue;
+            }
+            slice.part.sent = lane.peers.route(&lane.turn, group).map(|to| {
+                if is_strong {
+                    let round = is_first.then(|| self.rounds.join(lane, (id, group), to));
+                    question.how = ReadMode::Strong(round.flatten());
+                }
+                let query = Query::Slice(question);
+                let ask = LedgerMessage::Ask { call: id, stamp, deadline, query, token: 0 };
+                lane.peers.ask(&lane.turn, to, group, ask)
+            });
+        }
+    }
+
+    /// `call` names the batch, or one place in it whose wallet has waited singly.
+    pub(super) fn slice_answered(
+        &mut self,
+        lane: &mut Lane,
+        (from, group): (Endpoint, GroupId),
+        call: CallId,
+        after: Timestamp,
+        answer: &Answer,
+    ) {
+        let (id, place) = Slice::place_of(call);
+        let Some(batch) = self.reads.batches.get(id).filter(|it| it.stage == Stage::Asking) else {
+            return;
+        };
+        let (stamp, may_move) = (batch.stamp, batch.kind == Kind::Strong);
+        let could_be =
+            |it: &Known| it.is_something() && (it.from == stamp || it.from > stamp && may_move);
+        let mut answered = std::mem::take(&mut self.reads.answered);
+        let mut take = |place, known| match could_be(&known) {
+            true => batch.fill((group, place), known, |read, missing| {
+                answered.extend((*missing == 0).then_some(read))
+            }),
+            false => lane.turn.counters.frames_malformed += 1,
+        };
+        match (answer, place) {
+            (Answer::Slice(rows), None) => rows.iter().for_each(|it| {
+                take(it.place, Known { balance: it.balance, from: it.from, until: it.until })
+            }),
+            (Answer::Balances(one), Some(place)) if let [balance] = one[..] => {
+                take(place, Known { balance, from: after, until: after })
+            }
+            (Answer::MovedUp(moved), Some(place)) if let [balance] = moved.balances[..] => {
+                take(place, Known { balance, from: moved.at, until: moved.at })
+            }
+            (Answer::Invalid(Invalid::UnknownWallet { .. }), Some(place)) => {
+                let mut failed = vec![];
+                batch.fill(
+                    (group, place),
+                    Known { balance: 0, from: after, until: after },
+                    |read, missing| {
+                        *missing = 0;
+                        failed.push(read);
+                    },
+                );
+                for read in failed {
+                    self.settle_read(lane, id, Leaving { read, at: after, unknown: Some(place) });
+                }
+            }
+            (Answer::NotLeader | Answer::Again, _) => {
+                let arrived = batch.arrived;
+                let parts = batch.slices.iter_mut().map(|it| &mut it.part);
+                for part in
+                    parts.filter(|it| it.group == group && !it.answered && it.sent.is_some())
+                {
+                    match answer {
+                        Answer::NotLeader => lane.peers.doubt(&mut lane.turn, group, from),
+                        _ => put_off(lane, part, false, arrived),
+                    }
+                }
+                if matches!(answer, Answer::Again) {
+                    self.reads.batches.watch(id);
+                }
+            }
+            _ => lane.turn.counters.frames_malformed += 1,
+        }
+        self.finish_reads(lane, id, &answered);
+        answered.clear();
+        self.reads.answered = answered;
+    }
+
+    /// For those whose wallets have all been answered.
+    #[inline(always)]
+    fn finish_reads(&mut self, lane: &mut Lane, id: CallId, reads: &[u16]) {
+        let Some(batch) = self.reads.batches.get(id) else { return };
+        let frontier = lane.order.frontier(&lane.turn, batch.since);
+        let waited = wait_ends(lane, batch.stamp) < frontier;
+        let mut early = vec![];
+        for &read in reads {
+            let all = (Timestamp::ZERO, Timestamp::MAX);
+            let (at, until) = batch
+                .wallets_of(read)
+                .fold(all, |(at, until), it| (at.max(it.known.from), until.min(it.known.until)));
+            let reader = &mut batch.reads[usize::from(read)].reader;
+            reader
+                .window
+                .take()
+                .inspect(|&it| self.admission.finish(lane.turn.now, it, reader.token));
+            if at > until {
+                self.reads.moved.push((at, read));
+            } else if at == batch.stamp && waited || wait_ends(lane, at) < frontier {
+                send_off(lane, batch, Leaving { read, at, unknown: None });
+                self.reads.len -= 1;
+            } else {
+                early.push(Leaving { read, at, unknown: None });
+            }
+        }
+        early.into_iter().for_each(|it| to_gate(lane, batch, it));
+        if !self.reads.moved.is_empty() {
+            self.move_reads_up(lane, id);
+        }
+        self.reads.drop_if_finished(id);
+    }
+
+    #[cold]
+    fn settle_read(&mut self, lane: &mut Lane, id: CallId, leaving: Leaving) {
+        let Some(batch) = self.reads.batches.get(id) else { return };
+        let reader = &mut batch.reads[usize::from(leaving.read)].reader;
+        reader.window.take().inspect(|&it| self.admission.finish(lane.turn.now, it, reader.token));
+        to_gate(lane, batch, leaving);
+    }
+
+    /// A read moves once, when all its groups have answered. Otherwise busy wallets would keep it moving.
+    fn move_reads_up(&mut self, lane: &mut Lane, id: CallId) {
+        let mut moved = std::mem::take(&mut self.reads.moved);
+        lane.turn.counters.reads_moved_up += moved.len() as u64;
+        moved.sort_unstable();
+        let sharding = lane.turn.config.topology.sharding;
+        for alike in moved.chunk_by(|one, other| one.0 == other.0) {
+            let (at, mut new) = (alike[0].0, self.reads.spares.pop().unwrap_or_default());
+            let old = self.reads.batches.get(id).expect("it has these reads");
+            (new.kind, new.stage, new.stamp) = (Kind::Moved, Stage::Early, at);
+            (new.arrived, new.since) = (old.arrived, old.since);
+            for &(_, read) in alike {
+                let wallets = old.wallets_of(read).map(|it| {
+                    let known = if at <= it.known.until { it.known } else { Known::NOTHING };
+                    (it.wallet, sharding.group_of(it.wallet), known)
+                });
+                new.add(&mut self.reads.hints, old.reads[usize::from(read)].reader, wallets);
+            }
+            old.unfinished -= alike.len();
+            // Two places of one wallet can have been answered differently, and the new batch may join them.
+            let whole = new.reads.iter().zip(0..).filter(|it| it.0.missing == 0);
+            let whole = Vec::from_iter(whole.map(|it| it.1));
+            let (since, id) = (new.since, self.reads.insert(lane, new));
+            // A timestamp that is not from our clocks must not raise a floor or extend a lease before its time.
+            lane.order.gate.enqueue(at, since, id);
+            for read in whole {
+                self.settle_read(lane, id, Leaving { read, at, unknown: None });
+            }
+        }
+        moved.clear();
+        self.reads.moved = moved;
+    }
+
+    /// Both clocks have reached `frontier` for this batch.
+    pub(super) fn let_reads_out(&mut self, lane: &mut Lane, id: CallId, frontier: Timestamp) {
+        let Some(batch) = self.reads.batches.get(id) else { return };
+        let mut leaving = std::mem::take(&mut batch.leaving);
+        leaving.retain(|&it| {
+            let has_waited = wait_ends(lane, it.at) < frontier;
+            if has_waited {
+                send_off(lane, batch, it);
+                self.reads.len -= 1;
+            }
+            !has_waited
+        });
+        batch.leaving = leaving;
+        // Two clocks that are wrong in turn can open the gate, but must put nothing in a log.
+        if batch.stage == Stage::Early && batch.stamp >= lane.order.proved_past(&lane.turn) {
+            lane.order.gate.enqueue(batch.stamp, lane.peers.links.next_sequence(), id);
+        } else if batch.stage == Stage::Early {
+            batch.stage = Stage::Asking;
+            self.send_slices(lane, id, true, |_| true);
+        }
+        self.reads.drop_if_finished(id);
+    }
+
+    /// Looks at the batches that are due by `time`. Returns how many wallets it has asked for again, which ends soon after
+    /// `resends_max`, and whether any read has failed.
+    pub(super) fn sweep_reads(
+        &mut self,
+        lane: &mut Lane,
+        time: Monotonic,
+        resends_max: usize,
+    ) -> (usize, bool) {
+        let (mut failed, mut due, mut resent) = (vec![], vec![], 0);
+        for batch in
+            self.reads.batches.due_by(time, lane.turn.now + lane.turn.profile.between_looks)
+        {
+            let asking = batch.reads.iter().zip(0..).filter(|it| it.0.missing > 0).map(|it| it.1);
+            for read in asking.chain(batch.leaving.iter().map(|it| it.read)) {
+                let (arrived, deadline) =
+                    (batch.arrived, batch.reads[usize::from(read)].reader.deadline);
+                let life = Life {
+                    arrived,
+                    deadline,
+                    is_stamping: batch.stage == Stage::Stamping,
+                    writes: false,
+                };
+                failed.extend(overdue(lane, life).map(|failure| ((batch.id, read), failure)));
+            }
+            if batch.stage == Stage::Asking && resent < resends_max {
+                let are_due = Vec::from_iter(
+                    batch
+                        .slices
+                        .iter()
+                        .map(|it| is_unanswered_for_too_long(lane, &it.part, batch.arrived, None)),
+                );
+                resent += batch
+                    .slices
+                    .iter()
+                    .zip(&are_due)
+                    .filter(|it| *it.1)
+                    .map(|it| usize::from(it.0.unanswered))
+                    .sum::<usize>();
+                due.extend(are_due.contains(&true).then_some((batch.id, are_due)));
+            }
+        }
+        let has_failed = !failed.is_empty();
+        failed.into_iter().for_each(|(read, failure)| self.fail_read(lane, read, failure));
+        for (id, are_due) in due {
+            self.send_slices(lane, id, false, |slice| are_due[slice]);
+        }
+        self.reads.batches.tidy();
+        (resent, has_failed)
+    }
+
+    #[cold]
+    fn fail_read(&mut self, lane: &mut Lane, (id, read): (CallId, u16), failure: Failure) {
+        let batch = self.reads.batches.get(id).expect("it has this read");
+        batch.leaving.retain(|it| it.read != read);
+        let read = &mut batch.reads[usize::from(read)];
+        read.missing = 0;
+        read.reader.window.take().inspect(|&it| self.admission.abandon(it, read.reader.token));
+        reply(lane, read.reader.ticket, Reply::Failed(failure));
+        batch.unfinished -= 1;
+        self.reads.len -= 1;
+        self.reads.drop_if_finished(id);
+    }
+}
+
+/// Reads with one timestamp share a place there.
+fn to_gate(lane: &mut Lane, batch: &mut Batch, leaving: Leaving) {
+    if batch.leaving.last().is_none_or(|last| last.at != leaving.at) {
+        lane.order.gate.enqueue(wait_ends(lane, leaving.at), batch.since, batch.id);
+    }
+    batch.leaving.push(leaving);
+}
+
+#[inline(always)]
+fn send_off(lane: &mut Lane, batch: &mut Batch, Leaving { read, at, unknown }: Leaving) {
+    let answer = match unknown {
+        None => Reply::Balances {
+            timestamp: at,
+            balances: batch.wallets_of(read).map(|it| it.known.balance).collect(),
+        },
+        Some(place) => Reply::Failed(
+            Invalid::UnknownWallet { wallet: batch.places[usize::from(place)].wallet }.into(),
+        ),
+    };
+    reply(lane, batch.reads[usize::from(read)].reader.ticket, answer);
+    batch.unfinished -= 1;
+}

@@ -1,0 +1,213 @@
+//! Sorts a stream's items into piles, each of which goes to one lane as one submission.
+
+use std::time::Duration;
+
+use meridian_api::Items;
+use meridian_cluster::Role;
+use meridian_model::limits::{Metered, SMALL_READ_WALLETS, SUBMISSION_WEIGHT};
+use meridian_model::{
+    Conditions, Invalid, LEGS_MAX, Refusal, Reply, Request, SmallRequest, SmallRequests, WalletId,
+};
+use meridian_time::Span;
+
+use super::exchange::WideReads;
+use super::meters::Caller;
+use super::pile::Pile;
+use crate::lane::{Outlet, Submission, Tagged};
+
+/// What the requests of a pile have in common, besides their lane.
+#[derive(Clone, Copy)]
+enum Sort {
+    Prompt,
+    Limited(Metered),
+    /// The same, among the [`WideReads`].
+    Wide(Metered),
+}
+
+impl Sort {
+    fn number(self) -> usize {
+        match self {
+            Self::Prompt => 0,
+            Self::Limited(kind) => 1 + 2 * kind as usize,
+            Self::Wide(kind) => 2 + 2 * kind as usize,
+        }
+    }
+
+    fn all() -> impl Iterator<Item = Self> {
+        let limited = Metered::ALL.into_iter().flat_map(|it| [Self::Limited(it), Self::Wide(it)]);
+        [Self::Prompt].into_iter().chain(limited)
+    }
+}
+
+#[derive(Default)]
+struct SmallPile {
+    tags: Vec<u64>,
+    requests: SmallRequests,
+}
+
+/// What holds for all the items that are dealt together.
+pub struct Deal<'a> {
+    pub caller: &'a Caller,
+    pub outlet: &'a Outlet,
+    pub wide: &'a mut Option<Box<WideReads>>,
+    pub items: usize,
+    /// How long the newest of them lay in sockets.
+    pub transit: Span,
+    /// If set, it is the answer to every valid one.
+    pub refusal: Option<Refusal>,
+}
+
+pub struct Dealer<'a, L, K> {
+    deal: Deal<'a>,
+    lane_for: L,
+    kind_of: K,
+    /// An auditor's small reads count against a limit, so they are sorted like the rest.
+    takes_small: bool,
+    /// By lane.
+    small: Vec<SmallPile>,
+    /// By sort and then by lane. Most deals have none.
+    piles: Vec<Pile>,
+    /// By how many milliseconds the batch that is being dealt is older than the newest.
+    pub older: u32,
+    failed: Tagged,
+    refused: Duration,
+}
+
+impl<'a> Deal<'a> {
+    pub fn dealer(
+        self,
+    ) -> Dealer<'a, impl Fn(Option<WalletId>) -> usize, impl FnMut(&Request) -> Option<Metered>>
+    {
+        let (caller, lanes) = (self.caller, &self.caller.meters.lanes);
+        Dealer {
+            lane_for: lanes.dealer(),
+            kind_of: caller.sorter(),
+            takes_small: self.refusal.is_none() && caller.role != Role::Auditor,
+            small: (0..lanes.count()).map(|_| SmallPile::default()).collect(),
+            piles: vec![],
+            older: 0,
+            failed: vec![],
+            refused: Duration::ZERO,
+            deal: self,
+        }
+    }
+}
+
+impl<L: Fn(Option<WalletId>) -> usize, K: FnMut(&Request) -> Option<Metered>> Items
+    for Dealer<'_, L, K>
+{
+    #[inline(always)]
+    fn small(&mut self, tag: u64, request: SmallRequest, conditions: Conditions) {
+        if !self.takes_small {
+            return self.other(tag, Ok(request.into()), conditions);
+        }
+        let (lane, conditions) =
+            ((self.lane_for)(Some(request.first_wallet())), self.aged(conditions));
+        if self.small[lane].tags.is_empty() {
+            self.begin_small(lane);
+        }
+        let pile = &mut self.small[lane];
+        pile.tags.push(tag);
+        pile.requests.push(request, conditions);
+        if pile.requests.weight() >= SUBMISSION_WEIGHT {
+            self.submit_small(lane);
+        }
+    }
+
+    #[inline(never)]
+    fn other(&mut self, mut tag: u64, request: Result<Request, Invalid>, conditions: Conditions) {
+        let permit = &self.deal.caller.permit;
+        let request = match (
+            request.and_then(|it| permit.check_request(&it).map(|()| it)),
+            self.deal.refusal,
+        ) {
+            (Err(invalid), _) => return self.failed.push((tag, Reply::Failed(invalid.into()))),
+            (_, Some(refusal)) => return self.failed.push((tag, Reply::Failed(refusal.into()))),
+            (Ok(request), None) => request,
+        };
+        let sort = match ((self.kind_of)(&request), &request) {
+            (None, _) => Sort::Prompt,
+            (Some(kind), Request::Balances { wallets, .. })
+                if wallets.len() > SMALL_READ_WALLETS =>
+            {
+                tag = self.deal.wide.get_or_insert_with(WideReads::new).add(tag, wallets.len());
+                Sort::Wide(kind)
+            }
+            (Some(kind), _) => Sort::Limited(kind),
+        };
+        let (lane, conditions) = ((self.lane_for)(request.first_wallet()), self.aged(conditions));
+        let (at, share) = (sort.number() * self.small.len() + lane, self.share());
+        if at >= self.piles.len() {
+            self.piles.resize_with(at + 1, Pile::default);
+        }
+        let pile = &mut self.piles[at];
+        if pile.is_empty() && !matches!(sort, Sort::Wide(_)) {
+            pile.reserve(share);
+        }
+        pile.push(tag, request, conditions);
+        // The widest transfers go one by one, so that ordinary ones can pass between them.
+        let is_wide = matches!(sort, Sort::Limited(Metered::WideTransfer));
+        if pile.weight >= if is_wide { LEGS_MAX / 8 } else { SUBMISSION_WEIGHT } {
+            self.submit(sort, lane);
+        }
+    }
+}
+
+impl<L, K> Dealer<'_, L, K> {
+    #[inline(always)]
+    fn aged(&self, Conditions { millis_left, seen }: Conditions) -> Conditions {
+        Conditions {
+            millis_left: millis_left.saturating_sub(self.older).max(millis_left.min(1)),
+            seen,
+        }
+    }
+
+    /// A little more than one lane's.
+    fn share(&self) -> usize {
+        (self.deal.items / self.small.len() * 5 / 4 + 4).min(SUBMISSION_WEIGHT)
+    }
+
+    #[inline(never)]
+    fn begin_small(&mut self, lane: usize) {
+        let share = self.share();
+        self.small[lane].tags.reserve_exact(share);
+        self.small[lane].requests.reserve(share);
+    }
+
+    #[inline(never)]
+    fn submit_small(&mut self, lane: usize) {
+        let (SmallPile { tags, requests }, Deal { caller, outlet, transit, .. }) =
+            (std::mem::take(&mut self.small[lane]), &self.deal);
+        if !tags.is_empty() {
+            let submission = Submission::of_small((*outlet).clone(), tags, requests);
+            caller.meters.lanes.submit(lane, submission.by(caller.permit.id).after(*transit));
+        }
+    }
+
+    fn submit(&mut self, sort: Sort, lane: usize) {
+        let pile = self.piles.get_mut(sort.number() * self.small.len() + lane).map(std::mem::take);
+        let Some(pile) = pile.filter(|it| !it.is_empty()) else { return };
+        let Deal { caller, outlet, wide, transit, .. } = &self.deal;
+        let outlet = match (sort, &**wide) {
+            (Sort::Wide(_), Some(wide)) => wide.outlet(),
+            _ => outlet,
+        };
+        let submission = pile.into_submission(outlet, caller.permit.id).after(*transit);
+        match sort {
+            Sort::Prompt => caller.meters.lanes.submit(lane, submission),
+            Sort::Limited(kind) | Sort::Wide(kind) => {
+                self.refused += caller.submit(kind, lane, submission)
+            }
+        }
+    }
+
+    /// Submits the rest. Returns the items that have failed, and how long those that a limit refused would have taken.
+    pub fn finish(mut self) -> (Tagged, Duration) {
+        let lanes = 0..self.small.len();
+        lanes.clone().for_each(|lane| self.submit_small(lane));
+        for sort in Sort::all().take(self.piles.len().div_ceil(lanes.len())) {
+            lanes.clone().for_each(|lane| self.submit(sort, lane));
+        }
+        (self.failed, self.refused)
+    }
+}
