@@ -7,9 +7,9 @@ mod money;
 mod parity;
 
 use meridian_links::Peers;
-use meridian_model::GroupId;
+use meridian_model::{Endpoint, GroupId};
 use meridian_ordering::TimeOrder;
-use meridian_protocol::wire::Query;
+use meridian_protocol::wire::{Message, Query, TransferBatch};
 use meridian_protocol::{Caller, Turn};
 use meridian_time::{Span, Timestamp};
 
@@ -24,4 +24,26 @@ pub struct Context<'a> {
     pub disk_wait: Span,
     /// Where a page goes once the safe time has reached it.
     pub safe_scans: &'a mut Vec<(Caller, GroupId, Timestamp, Query)>,
+}
+
+impl Context<'_> {
+    /// The row comes again as a message of its own, which may wait for the disk or go to another leader.
+    #[inline(never)]
+    pub fn ask_singly(
+        &mut self,
+        from: Endpoint,
+        group: GroupId,
+        batch: &TransferBatch,
+        row: usize,
+    ) {
+        let message = batch.ask(row).map(|message| Message::Ledger { group, message });
+        match message.filter(|it| it.fits(self.turn.config.topology.sharding)) {
+            Some(message) => self.peers.inbox.push((from, message)),
+            None => self.turn.counters.frames_malformed += 1,
+        }
+    }
+
+    pub fn ask_all_singly(&mut self, from: Endpoint, group: GroupId, batch: &TransferBatch) {
+        (0..batch.rows.len()).for_each(|row| self.ask_singly(from, group, batch, row));
+    }
 }

@@ -403,6 +403,12 @@ impl<D: Disk> Engine<D> {
                 let answer = std::mem::replace(answer, Answer::Again);
                 self.front.answered(lane, from, group, call, after, answer);
             }
+            Message::Confirmed { group, ref batch } => {
+                for it in &batch.rows {
+                    let answer = Answer::Outcome(meridian_model::Outcome::confirmed(it.at));
+                    self.front.answered(lane, from, group, it.call, it.at, answer);
+                }
+            }
             // By two clocks, so that one which runs ahead cannot stop its groups.
             Message::Ledger {
                 group,

@@ -64,7 +64,7 @@ pub fn describe_frame(frame: &[u8]) -> String {
 /// The frame with only its messages about the ledger, each of which `mutate` may change, for fuzzing.
 #[cfg(feature = "sabotage")]
 pub fn forge_frame(frame: &[u8], mut mutate: impl FnMut(&mut Vec<u8>)) -> Option<Vec<u8>> {
-    use wire::Message::{Answer, Ledger};
+    use wire::Message::{Answer, Confirmed, Ledger};
     let mut forged = frame.get(..wire::Header::BYTES)?.to_vec();
     for mut message in wire::messages_of(frame) {
         let mut bytes = vec![];
@@ -72,7 +72,7 @@ pub fn forge_frame(frame: &[u8], mut mutate: impl FnMut(&mut Vec<u8>)) -> Option
         mutate(&mut bytes);
         let input = &mut meridian_model::packing::Unpacker(&bytes);
         if wire::take(input, &mut message).is_some()
-            && matches!(message, Ledger { .. } | Answer { .. })
+            && matches!(message, Ledger { .. } | Answer { .. } | Confirmed { .. })
         {
             wire::put(&mut forged, &message);
         }

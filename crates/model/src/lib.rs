@@ -1,6 +1,7 @@
 //! The ledger's vocabulary, shared by nodes, clients and the simulator. It holds no behaviour
 //! beyond checking its own invariants and spelling itself.
 
+pub mod columns;
 mod currency;
 pub mod feed;
 mod few;
@@ -14,6 +15,7 @@ mod plan;
 mod prefetch;
 mod quorums;
 mod request;
+pub mod section;
 mod settings;
 mod small;
 mod topology;

@@ -50,7 +50,14 @@ const _: () = assert!(meridian_model::limits::journal_rows(8) > 1);
 const PAGE_BYTES_MAX: usize = PAGE_ROWS_MAX as usize * (FIXED + REFERENCE_BYTES_MAX)
     + (PAGE_LEGS_FULL + LEGS_MAX) * (size_of::<Leg>() + OPERATION_LEG);
 
-/// The most attempts in one message of the commit protocol.
+/// A transfer with more legs is in no section.
+pub const SECTION_LEGS_MAX: usize = 64;
+/// Each leg may be in its row's content and among its postings.
+const SECTION_BYTES_MAX: usize = meridian_model::section::SECTION_ROWS_MAX
+    * (FIXED + REFERENCE_BYTES_MAX + SECTION_LEGS_MAX * 4 * NUMBER);
+const _: () = assert!(SECTION_BYTES_MAX <= RECORDS_BYTES_MAX);
+
+/// The most Prepares in one message.
 pub const BATCH_ROWS_MAX: usize = 64;
 
 const MESSAGE_BYTES_MAX: usize = 6 << 20;
@@ -58,6 +65,7 @@ const MESSAGE_BYTES_MAX: usize = 6 << 20;
 const ROW_BYTES_MAX: usize =
     2 * FIXED + REFERENCE_BYTES_MAX + LEGS_MAX * (4 * NUMBER + size_of::<Leg>() + OPERATION_LEG);
 const _: () = assert!(BATCH_ROWS_MAX * ROW_BYTES_MAX <= MESSAGE_BYTES_MAX);
+const _: () = assert!(2 * SECTION_BYTES_MAX <= MESSAGE_BYTES_MAX, "as credits");
 const _: () = assert!(APPEND_BYTES_MAX <= MESSAGE_BYTES_MAX);
 const _: () = assert!(PAGE_BYTES_MAX <= MESSAGE_BYTES_MAX);
 const _: () = assert!(TOTALS_ROWS_MAX as usize * FIXED <= MESSAGE_BYTES_MAX);

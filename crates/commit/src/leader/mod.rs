@@ -339,6 +339,16 @@ impl<B: Book> Leader<'_, B> {
                     read => self.read(caller, stamp, read),
                 }
             }
+            LedgerMessage::Transfers(ref batch) => {
+                self.lane.ask_all_singly(from, self.ledger.group, batch)
+            }
+            LedgerMessage::Credits(ref batch) => {
+                let rows = wire::Credit::by_attempt(&batch.rows).map(|it| batch.head.prepare(it));
+                self.prepare_all(
+                    from,
+                    &wire::Batch { head: batch.head.prepares, rows: rows.collect() },
+                );
+            }
             LedgerMessage::Prepares(ref batch) => self.prepare_all(from, batch),
             // They may be for other transfers, if that term's leader was restored from a snapshot.
             LedgerMessage::Votes(ref batch) if batch.head.term != self.leadership.term => {}

@@ -4,7 +4,6 @@
 
 use meridian_links::Peers;
 use meridian_model::{Endpoint, GroupId, prefetch_end};
-use meridian_protocol::sizes::BATCH_ROWS_MAX;
 use meridian_protocol::wire::{Batch, LedgerMessage, Row, Stamped, StampedHead};
 use rustc_hash::FxHashMap;
 
@@ -32,7 +31,7 @@ impl<R: Row> Outbox<R> {
     ) -> &mut Vec<R> {
         let empty = || (to, Batch::new(head));
         let open = self.open.entry(group).or_insert_with(empty);
-        if open.0 != to || open.1.head != head || open.1.rows.len() == BATCH_ROWS_MAX {
+        if open.0 != to || open.1.head != head || open.1.rows.len() == R::MAX {
             let (to, batch) = std::mem::replace(open, empty());
             send(peers, to, group, (self.message)(batch));
         }

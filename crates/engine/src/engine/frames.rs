@@ -59,7 +59,10 @@ impl<D: Disk> Engine<D> {
         {
             rows.source = header.from_boot;
         }
-        let is_for_the_inbox = matches!(message, Message::Ledger { .. } | Message::Answer { .. });
+        let is_for_the_inbox = matches!(
+            message,
+            Message::Ledger { .. } | Message::Answer { .. } | Message::Confirmed { .. }
+        );
         if !is_for_the_inbox {
             let (_, message) = self.lane.peers.inbox.pop().expect("it was just pushed");
             self.take_at_once(from, header, fresh, message);

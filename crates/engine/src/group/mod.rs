@@ -131,9 +131,10 @@ impl<B: Book> Group<B> {
             self.ledger.answer_inquiry(lane.for_leader(), (from, participant), serial, identity);
         }
         // P4: without a clock we start nothing. Finishing what others decided needs none.
-        let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepares(_));
-        self.has_far_coordinator |=
-            matches!(message, LedgerMessage::Prepares(_)) && !lane.turn.is_in_our_region(from.node);
+        let prepares = matches!(message, LedgerMessage::Prepares(_) | LedgerMessage::Credits(_));
+        let starts_work =
+            prepares || matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Transfers(_));
+        self.has_far_coordinator |= prepares && !lane.turn.is_in_our_region(from.node);
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
                 self.askers.push(from);
@@ -207,6 +208,11 @@ impl<B: Book> Group<B> {
             }
             LedgerMessage::Ask { query: Query::Slice(slice), .. } => {
                 slice.wallets.iter().copied().for_each(wallet)
+            }
+            LedgerMessage::Credits(Batch { rows, .. }) => {
+                let mut last = None;
+                let wallets = rows.iter().map(|it| it.leg.wallet);
+                wallets.filter(|&it| last.replace(it) != Some(it)).for_each(wallet);
             }
             LedgerMessage::Ask { query: Query::Balances { wallets, .. }, .. } => {
                 wallets.iter().take(BULK_WALLETS).copied().for_each(wallet);
@@ -647,6 +653,7 @@ pub fn turn_away(
                 Answer::NotLeader,
             );
         }
+        LedgerMessage::Transfers(ref batch) => lane.for_leader().ask_all_singly(from, group, batch),
         _ => lane.peers.send(from, Message::NotLeading { group, handover_target }),
     }
 }

@@ -3,13 +3,15 @@
 //! A row means just what it would mean alone. So a sender may cut its rows into batches as it likes,
 //! and a lone or repeated attempt is a batch of one. `models/batch.pml` has the rules.
 //!
-//! A row spells its numbers as steps from those of the row before, and leaves out what is usual.
+//! A Prepare spells its numbers as steps from those of the row before, and leaves out what is usual. The rest are columns.
 
 use std::cell::RefCell;
 use std::thread::LocalKey;
 
 use borsh::BorshDeserialize;
+use meridian_model::columns::Column;
 use meridian_model::packing::{Unpacker, put_signed, put_unsigned};
+use meridian_model::section::SECTION_ROWS_MAX;
 use meridian_model::{Currency, GroupId, GroupPlan, Identity, Leg};
 use meridian_time::Timestamp;
 use smallvec::SmallVec;
@@ -21,7 +23,7 @@ use crate::sizes::BATCH_ROWS_MAX;
 /// A thread keeps so many emptied lists of each kind of row. Unlike the allocator's memory, they are still in its cache.
 const SPARES_MAX: usize = 64;
 
-type Spares<R> = LocalKey<RefCell<Vec<Vec<R>>>>;
+pub(super) type Spares<R> = LocalKey<RefCell<Vec<Vec<R>>>>;
 
 thread_local! {
     static SPARE_PREPARES: RefCell<Vec<Vec<Prepare>>> = const { RefCell::new(vec![]) };
@@ -37,12 +39,14 @@ pub struct Batch<R: Row> {
 pub trait Row: Sized + 'static {
     /// What the rows of a batch have in common.
     type Head: Copy + Default + PartialEq + std::fmt::Debug;
+    /// The most in one batch.
+    const MAX: usize;
 
     fn spares() -> &'static Spares<Self>;
     fn put_head(head: &Self::Head, out: &mut Vec<u8>);
     fn take_head(input: &mut Unpacker) -> Option<Self::Head>;
-    fn put(&self, out: &mut Vec<u8>, last: &mut Stamped);
-    fn take(input: &mut Unpacker, last: &mut Stamped) -> Option<Self>;
+    fn put_all(rows: &[Self], out: &mut Vec<u8>);
+    fn take_all(input: &mut Unpacker, count: usize, rows: &mut Vec<Self>) -> Option<()>;
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -144,19 +148,16 @@ impl<R: Row> Batch<R> {
     pub(super) fn put(&self, out: &mut Vec<u8>) {
         R::put_head(&self.head, out);
         put_unsigned(out, self.rows.len() as u64);
-        let mut last = Stamped::default();
-        self.rows.iter().for_each(|row| row.put(out, &mut last));
+        R::put_all(&self.rows, out);
     }
 
     #[inline(never)]
     pub(super) fn take(input: &mut Unpacker) -> Option<Self> {
-        let (mut rest, mut last) = (*input, Stamped::default());
+        let mut rest = *input;
         let head = R::take_head(&mut rest)?;
-        let count = Some(rest.small()? as usize).filter(|&count| count <= BATCH_ROWS_MAX)?;
+        let count = Some(rest.small()? as usize).filter(|&count| count <= R::MAX)?;
         let mut batch = Self::new(head);
-        for _ in 0..count {
-            batch.rows.push(R::take(&mut rest, &mut last)?);
-        }
+        R::take_all(&mut rest, count, &mut batch.rows)?;
         *input = rest;
         Some(batch)
     }
@@ -186,6 +187,7 @@ fn take_time(input: &mut Unpacker, last: &mut Timestamp) -> Option<Timestamp> {
 
 impl Row for Stamped {
     type Head = StampedHead;
+    const MAX: usize = SECTION_ROWS_MAX;
 
     fn spares() -> &'static Spares<Self> {
         &SPARE_STAMPS
@@ -200,19 +202,22 @@ impl Row for Stamped {
         Some(StampedHead { from: input.small()?, term: input.unsigned()? })
     }
 
-    #[inline(always)]
-    fn put(&self, out: &mut Vec<u8>, last: &mut Stamped) {
-        put_step(out, &mut last.sequence, self.sequence);
-        put_step(out, &mut last.position, self.position);
-        put_time(out, &mut last.at, self.at);
+    fn put_all(rows: &[Self], out: &mut Vec<u8>) {
+        Column::<1>::put(out, rows, |it| it.sequence);
+        Column::<1>::put(out, rows, |it| it.position);
+        Column::<1>::put(out, rows, |it| it.at.as_nanos() as u64);
     }
 
-    #[inline(always)]
-    fn take(input: &mut Unpacker, last: &mut Stamped) -> Option<Self> {
-        take_step(input, &mut last.sequence)?;
-        take_step(input, &mut last.position)?;
-        take_time(input, &mut last.at)?;
-        Some(*last)
+    fn take_all(input: &mut Unpacker, count: usize, rows: &mut Vec<Self>) -> Option<()> {
+        let bytes = input.0;
+        let mut next = || Column::<1>::take(bytes, input, count);
+        let [sequences, positions, times] = [next()?, next()?, next()?];
+        rows.extend((0..count).map(|row| Self {
+            sequence: sequences.get(bytes, row),
+            position: positions.get(bytes, row),
+            at: Timestamp::from_nanos(times.get(bytes, row) as i64),
+        }));
+        Some(())
     }
 }
 
@@ -224,6 +229,7 @@ const HAS_PLAN: u64 = 1 << 10;
 
 impl Row for Prepare {
     type Head = PrepareHead;
+    const MAX: usize = BATCH_ROWS_MAX;
 
     fn spares() -> &'static Spares<Self> {
         &SPARE_PREPARES
@@ -241,6 +247,18 @@ impl Row for Prepare {
         Some(PrepareHead { owner, term, watermark, participant_term: input.unsigned()? })
     }
 
+    fn put_all(rows: &[Self], out: &mut Vec<u8>) {
+        let mut last = Stamped::default();
+        rows.iter().for_each(|row| row.put(out, &mut last));
+    }
+
+    fn take_all(input: &mut Unpacker, count: usize, rows: &mut Vec<Self>) -> Option<()> {
+        let mut last = Stamped::default();
+        (0..count).try_for_each(|_| Self::take(input, &mut last).map(|row| rows.push(row)))
+    }
+}
+
+impl Prepare {
     #[inline(always)]
     fn put(&self, out: &mut Vec<u8>, last: &mut Stamped) {
         let flags = [
@@ -375,7 +393,24 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_of_stamps_comes_back_whole_and_a_run_takes_three_bytes_a_row() {
+    fn batches_of_credits_and_of_confirmations_come_back_whole() {
+        use crate::wire::{Confirmation, Credit, CreditHead};
+        let credit = |n: u64| Credit {
+            sequence: n,
+            identity: Identity { owner: !n, id: u128::from(n) << 60 },
+            stamp: Timestamp::from_nanos(n as i64 >> 3),
+            currency: Currency([n as u8, 0xff, b'R']),
+            leg: Leg { wallet: n << 9, change: !n as i64 },
+        };
+        let prepares = PrepareHead { owner: 3, term: 4, ..PrepareHead::default() };
+        let head = CreditHead { prepares, needs_clock: true };
+        assert_round_trip(Batch { head, rows: numbers().map(credit).collect() });
+        let confirmation = |n: u64| Confirmation { call: !n, at: Timestamp::from_nanos(n as i64) };
+        assert_round_trip(Batch { head: (), rows: numbers().map(confirmation).collect() });
+    }
+
+    #[test]
+    fn a_batch_of_stamps_comes_back_whole_and_a_run_takes_no_bytes_for_a_row() {
         let row =
             |n: u64| Stamped { sequence: n, position: !n, at: Timestamp::from_nanos(n as i64) };
         let head = StampedHead { from: 9, term: 1 << 52 };
@@ -386,6 +421,6 @@ mod tests {
                 .put(&mut bytes);
             bytes.len()
         };
-        assert_eq!(length(11) - length(1), 30);
+        assert_eq!(length(11) - length(1), 0);
     }
 }

@@ -8,8 +8,11 @@ mod batch;
 mod header;
 mod packed;
 mod replication;
+mod sections;
 mod slices;
 mod validation;
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
@@ -24,6 +27,7 @@ pub use agreement::*;
 pub use batch::{Batch, Prepare, PrepareHead, Row, Stamped, StampedHead};
 pub use packed::{put, take};
 pub use replication::*;
+pub use sections::*;
 pub use slices::{Slice, SliceRow};
 
 /// Random, and new each time a lane starts. Never zero.
@@ -214,6 +218,12 @@ pub enum Message {
         after: Timestamp,
         answer: Answer,
     },
+    /// Each row is an [`Answer::Outcome`].
+    Confirmed {
+        group: GroupId,
+        #[borsh(skip)]
+        batch: Batch<Confirmation>,
+    },
     Ledger {
         group: GroupId,
         message: LedgerMessage,
@@ -279,6 +289,10 @@ pub enum LedgerMessage {
     },
     // A batch is always packed by hand.
     Prepares(#[borsh(skip)] Batch<Prepare>),
+    /// Each row is a [`Self::Ask`].
+    Transfers(#[borsh(skip)] Arc<TransferBatch>),
+    /// A section's Prepares for one participant.
+    Credits(#[borsh(skip)] Batch<Credit>),
     /// Each row is a [`Vote::Prepared`].
     Votes(#[borsh(skip)] Batch<Stamped>),
     /// Each row is a fact.
@@ -533,12 +547,15 @@ impl Message {
     /// How many attempts or wallets of a slice it is about, or else one.
     #[inline]
     pub fn rows(&self) -> usize {
-        use LedgerMessage::{Ask, Commits, Prepares, Votes};
+        use LedgerMessage::{Ask, Commits, Credits, Prepares, Transfers, Votes};
         match self {
             Self::Ledger { message: Ask { query: Query::Slice(slice), .. }, .. } => {
                 slice.wallets.len()
             }
             Self::Answer { answer: Answer::Slice(rows), .. } => rows.len(),
+            Self::Confirmed { batch, .. } => batch.rows.len(),
+            Self::Ledger { message: Transfers(batch), .. } => batch.rows.len(),
+            Self::Ledger { message: Credits(batch), .. } => batch.rows.len(),
             Self::Ledger { message: Prepares(batch), .. } => batch.rows.len(),
             Self::Ledger { message: Votes(batch) | Commits(batch), .. } => batch.rows.len(),
             _ => 1,
@@ -573,6 +590,7 @@ impl Message {
                 | Self::IsLedBy { .. }
                 | Self::LedBy { .. }
                 | Self::Answer { .. }
+                | Self::Confirmed { .. }
                 | Self::Ledger { .. }
                 | Self::Replica {
                     message: ReplicaMessage::Saved { .. } | ReplicaMessage::NoCopy(_),

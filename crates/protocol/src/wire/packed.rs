@@ -26,6 +26,9 @@ const SLICE_ROWS: u8 = 7;
 const HASTY_TRANSFER: u8 = 8;
 ///  It has a [`TokenTag`], and then the message whose tag that is.
 const BY_TOKEN: u8 = 9;
+const TRANSFERS: u8 = 16;
+const CREDITS: u8 = 17;
+const CONFIRMATIONS: u8 = 18;
 
 /// Always inlined, because the caller nearly always knows the shape.
 #[inline(always)]
@@ -34,6 +37,12 @@ pub fn put(out: &mut Vec<u8>, message: &Message) {
         Message::Ledger { group, message } => put_for_ledger(out, *group, message),
         Message::Answer { group, call, after, answer } => {
             put_answer(out, *group, *call, *after, answer)
+        }
+        Message::Confirmed { group, batch } => {
+            out.push(CONFIRMATIONS);
+            out.extend_from_slice(&group.to_le_bytes());
+            batch.put(out);
+            true
         }
         _ => false,
     };
@@ -99,6 +108,14 @@ fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) ->
             put!(out, PREPARES, group);
             batch.put(out);
         }
+        LedgerMessage::Transfers(ref batch) => {
+            put!(out, TRANSFERS, group);
+            batch.put(out);
+        }
+        LedgerMessage::Credits(ref batch) => {
+            put!(out, CREDITS, group);
+            batch.put(out);
+        }
         LedgerMessage::Votes(ref batch) => {
             put!(out, VOTES, group);
             batch.put(out);
@@ -148,8 +165,14 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
     }
     let group = take!(input, u32);
     let tell = |message| Message::Ledger { group, message };
-    if let PREPARES | VOTES | COMMITS = shape {
+    if shape == CONFIRMATIONS {
+        *place = Message::Confirmed { group, batch: Batch::take(input)? };
+        return Some(());
+    }
+    if let PREPARES | VOTES | COMMITS | TRANSFERS | CREDITS = shape {
         *place = tell(match shape {
+            TRANSFERS => LedgerMessage::Transfers(super::TransferBatch::take(input)?.into()),
+            CREDITS => LedgerMessage::Credits(Batch::take(input)?),
             PREPARES => LedgerMessage::Prepares(Batch::take(input)?),
             VOTES => LedgerMessage::Votes(Batch::take(input)?),
             _ => LedgerMessage::Commits(Batch::take(input)?),

@@ -3,13 +3,17 @@
 //! The leader and the front rely on that, and assert it. But a peer may map wallets to groups
 //! differently, or have bad memory. So what does not fit is dropped as it arrives, like a lost frame.
 
+use meridian_model::section::SECTION_ROWS_MAX;
 use meridian_model::{
     Action, GroupId, GroupPlan, Identity, LEGS_MAX, Leg, OPEN_WALLETS_MAX, Operation, Plan,
     READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Sharding, Transfer, WalletId,
 };
 use meridian_time::Timestamp;
 
-use super::{AttemptId, Batch, LedgerMessage, Message, Prepare, Query, ReadMode, Slice, Vote};
+use super::{
+    AttemptId, Batch, Credit, LedgerMessage, Message, Prepare, Query, ReadMode, Slice, Vote,
+};
+use crate::sizes::SECTION_LEGS_MAX;
 
 /// In the year 2225. Each stamp must be above the last, so there has to be room above any that is taken.
 const TIMESTAMP_MAX: Timestamp = Timestamp::from_nanos(i64::MAX / 8 * 7);
@@ -25,6 +29,9 @@ impl Message {
                 group < sharding.groups && rows.iter().all(|it| it.from <= TIMESTAMP_MAX)
             }
             Self::Answer { group, after, .. } => group < sharding.groups && after <= TIMESTAMP_MAX,
+            Self::Confirmed { group, ref batch } => {
+                group < sharding.groups && batch.rows.iter().all(|it| it.at <= TIMESTAMP_MAX)
+            }
             Self::Leading { group, .. }
             | Self::NotLeading { group, .. }
             | Self::IsLedBy { group, .. }
@@ -63,6 +70,11 @@ impl Recipient {
             LedgerMessage::Prepares(Batch { head, ref rows }) => {
                 self.is_other(head.owner)
                     && rows.iter().all(|row| self.prepares(head.attempt(row), row))
+            }
+            // Its leader reads each row anyway, and checks the odd ones as they become messages.
+            LedgerMessage::Transfers(ref batch) => batch.stamp <= TIMESTAMP_MAX,
+            LedgerMessage::Credits(Batch { head, ref rows }) => {
+                self.is_other(head.prepares.owner) && self.takes_credits(head.prepares.owner, rows)
             }
             LedgerMessage::Votes(Batch { head, ref rows })
             | LedgerMessage::Commits(Batch { head, ref rows }) => {
@@ -121,6 +133,25 @@ impl Recipient {
             && are_in_form(legs)
             && plan.as_ref().is_none_or(|plan| goes_with(plan, legs))
             && legs.iter().all(|leg| self.holds(leg.wallet))
+    }
+
+    fn takes_credits(self, owner: GroupId, credits: &[Credit]) -> bool {
+        let follows = |one: &Credit, next: &Credit| {
+            one.sequence < next.sequence
+                || one.leg.wallet < next.leg.wallet && *one == Credit { leg: one.leg, ..*next }
+        };
+        let is_sound = |it: &Credit| {
+            is_stamp(it.stamp)
+                && it.leg.change >= 0
+                && self.holds(it.leg.wallet)
+                && self.sharding.group_of(it.identity.owner) == owner
+        };
+        let (Some(first), Some(last)) = (credits.first(), credits.last()) else { return false };
+        credits.is_sorted_by(follows)
+            && credits.iter().all(is_sound)
+            && last.sequence - first.sequence < SECTION_ROWS_MAX as u64
+            && (credits.len() <= SECTION_LEGS_MAX
+                || Credit::by_attempt(credits).all(|it| it.len() <= SECTION_LEGS_MAX))
     }
 
     /// Of a wallet that lives elsewhere it would say that it does not exist.
