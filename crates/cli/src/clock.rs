@@ -195,7 +195,7 @@ pub fn clockbound(args: ClockboundArgs) -> anyhow::Result<()> {
 }
 
 fn options_in(file: &ClusterFile, region: u16) -> anyhow::Result<ClockOptions> {
-    if u32::from(region) >= file.regions {
+    if region >= file.region_count() {
         return Err(Usage(format!("the cluster has no region {region}")).into());
     }
     cluster::clock_options(file, region, None)

@@ -58,6 +58,8 @@ enum Command {
     Drain(resize::DrainArgs),
     /// Give all that a node holds to a new one.
     Replace(resize::ReplaceArgs),
+    /// Change how many replicas each group has, while the cluster runs.
+    Replicas(resize::ReplicasArgs),
     /// Move the time masters that run inside nodes off the retired ones, as `drain` and `replace` do at their end.
     MoveMasters(operate::move_masters::Args),
     /// Measure the load, and pin the leaders of hot groups to nodes with room for them.
@@ -129,6 +131,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Set(args) => operate::set::run(args),
         Command::Drain(args) => resize::drain(args),
         Command::Replace(args) => resize::replace(args),
+        Command::Replicas(args) => resize::replicas(args),
         Command::MoveMasters(args) => operate::move_masters::run(args),
         Command::Rebalance(args) => rebalance::run(args),
         Command::Release(args) => release::run(args),

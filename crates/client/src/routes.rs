@@ -58,7 +58,7 @@ impl Routes {
     }
 
     pub fn region_count(&self) -> u32 {
-        self.topology.sharding.regions
+        self.topology.regions
     }
 
     pub fn active(&self) -> &[NodeId] {

@@ -23,6 +23,7 @@ pub const SETTINGS: [&str; 7] = [
 const WORD_BYTES_MAX: usize = 300;
 
 /// `KEY=VALUE`. The key is one of [`SETTINGS`], or a node's or master's name and `.host`, `.port` or `.follows`.
+/// A few more say where replicas go: see `places`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Edit {
@@ -62,7 +63,7 @@ impl Settings {
     fn with(&self, key: &str, value: &str) -> Result<Self, String> {
         if !SETTINGS.contains(&key) {
             return Err(format!(
-                "the keys are {}, and NAME.host, NAME.port and NAME.follows",
+                "the keys are {}, and NAME.host, NAME.port, NAME.follows and NAME.zone",
                 SETTINGS.join(", ")
             ));
         }
@@ -73,7 +74,13 @@ impl Settings {
 }
 
 impl ClusterFile {
-    pub(crate) fn apply_edit(&mut self, Edit { key, value, .. }: &Edit) -> Result<(), String> {
+    pub(crate) fn apply_edit(
+        &mut self,
+        edit @ Edit { key, value, .. }: &Edit,
+    ) -> Result<(), String> {
+        if edit.stays_in_the_history() {
+            return Ok(());
+        }
         let Some((name, property)) = key.rsplit_once('.') else {
             self.settings = self.settings.with(key, value)?;
             return Ok(());
@@ -103,7 +110,7 @@ impl ClusterFile {
                 (first..).zip(addresses).for_each(|(port, it)| it.port = port);
             }
             "follows" => *source = Some(Source::ntp_server(value)?),
-            _ => return Err(format!("`{property}` is not one of host, port and follows")),
+            _ => return Err(format!("`{property}` is not one of host, port, follows and zone")),
         }
         self.derive_masters();
         Ok(())

@@ -36,9 +36,11 @@ pub struct ClusterFile {
     pub id: String,
     /// Starts at 0 and rises with each change to the nodes, the pins, the settings or the credentials, and with each write-off.
     pub epoch: u32,
+    /// A wallet's home is its number modulo this. Nodes may be in fewer regions, or in more.
     pub regions: u32,
     pub shards: u32,
     pub groups: u32,
+    /// As founded: see [`ClusterFile::replicas_wanted`].
     pub replicas: u32,
     /// The folder of keys. Without it nothing is encrypted or authenticated.
     pub secrets: Option<PathBuf>,
@@ -219,6 +221,8 @@ pub struct Master {
 pub struct Node {
     pub name: String,
     pub region: u16,
+    /// A part of its region that can fail as a whole. This is as it joined: see [`ClusterFile::zone_of`].
+    pub zone: Option<String>,
     /// Processes with the same machine share a clock and fail together.
     pub machine: String,
     /// gRPC, for clients.
@@ -384,7 +388,7 @@ impl ClusterFile {
     }
 
     pub fn quorums(&self) -> meridian_model::Quorums {
-        meridian_model::Quorums::of(self.replicas as usize)
+        meridian_model::Quorums::of(self.replicas_wanted() as usize)
     }
 
     /// Where every group is meant to be. It takes milliseconds, so keep the answer.

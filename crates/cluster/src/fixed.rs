@@ -43,11 +43,12 @@ impl Roster {
 impl Node {
     /// All that tells it from another node with its number. Addresses may be edited, so they cannot.
     pub(crate) fn identity(&self) -> String {
-        let Self { region, machine, lanes, weight, joined, tag, .. } = self;
+        let Self { region, machine, lanes, weight, joined, tag, zone, .. } = self;
+        let zone = zone.as_ref().map_or(String::new(), |zone| format!(", zone = {zone}"));
         let tag = tag.as_ref().map_or(String::new(), |tag| format!(", tag = {tag}"));
         format!(
             "region = {region}, machine = {machine}, lanes = {lanes}, weight = {weight}, \
-             joined = {joined}{tag}"
+             joined = {joined}{tag}{zone}"
         )
     }
 }

@@ -134,7 +134,8 @@ impl ClusterFile {
         lock.map_err(Error::io("lock", &path))
     }
 
-    pub(crate) fn rewrite(&self, change: impl FnOnce(&Self) -> Result<Self>) -> Result<Self> {
+    /// Changes the file as it now is on disk.
+    pub fn rewrite(&self, change: impl FnOnce(&Self) -> Result<Self>) -> Result<Self> {
         let _lock = self.lock_file()?;
         let current = Self::load(&self.path)?;
         let next = change(&current)?;

@@ -240,6 +240,7 @@ impl Node {
         Self {
             name: name.to_owned(),
             region,
+            zone: None,
             machine: host.to_owned(),
             api: Address::new(host, first_port),
             peer: Address::new(host, first_port + 1),
@@ -270,6 +271,10 @@ impl ClusterFile {
         let name = { name }.find(|name| self.node(name).is_err()).expect("some name is unused");
         let ports = self.nodes.iter().filter(|node| node.api.host == host);
         let ports = ports.flat_map(|it| [&it.api, &it.peer, &it.http, &it.control]);
+        let masters =
+            self.listed_masters().filter(|it| it.address.host == host && host == LOOPBACK);
+        let ports =
+            ports.chain(masters.flat_map(|it| [&it.address].into_iter().chain(&it.control)));
         let usual = self.nodes.iter().map(|it| it.api.port).min();
         let first_port = ports.map(|it| it.port + 1).max().or(usual).expect("a cluster has nodes");
         let node = Node::on(&name, region, host, first_port);
@@ -291,6 +296,21 @@ impl ClusterFile {
         }
     }
 
+    /// For a cluster on one host whose masters are processes: as many for a region that has none.
+    pub fn with_local_masters_in(&self, region: u16) -> Self {
+        let mut next = self.clone();
+        for like in self.masters_in(self.masters[0].region) {
+            let names = (next.masters.len()..).map(|index| format!("master{index}"));
+            let name = { names }.find(|it| next.master(it).is_err()).expect("some name is unused");
+            let master =
+                Master::on(&name, region, LOOPBACK, next.next_node(region, LOOPBACK).api.port);
+            let (source, source_key) = (like.source.clone(), like.source_key.clone());
+            next.masters.push(Master { machine: name, source, source_key, ..master });
+        }
+        next.derive_masters();
+        next
+    }
+
     /// Where a node that is added keeps its data.
     pub(crate) fn data_dir_for(&self, name: &str) -> std::path::PathBuf {
         self.nodes.last().expect("a cluster has nodes").data_dir.with_file_name(name)
@@ -301,7 +321,7 @@ impl ClusterFile {
         (0..self.regions).find_map(|region| {
             let nodes = self.active_nodes().filter(|it| u32::from(it.1.region) == region).count();
             let groups = (self.groups - region).div_ceil(self.regions) as usize;
-            (nodes > groups && self.active_nodes().count() > self.replicas as usize).then(|| {
+            (nodes > groups && self.active_nodes().count() > self.replicas_wanted() as usize).then(|| {
                 format!(
                     "The cluster has outgrown its groups: region {region} has {nodes} nodes and only {groups} \
                      to lead. For more groups, restore a backup into a new cluster."

@@ -95,13 +95,20 @@ impl ClusterFile {
     }
 
     /// The node that should start a master next, if the region's active nodes have too few.
-    fn vacancy(&self, region: u16, is_up: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+    pub(crate) fn vacancy(&self, region: u16, is_up: impl Fn(NodeId) -> bool) -> Option<NodeId> {
         let active = || self.active_nodes().filter(|it| it.1.region == region);
         let taken =
             BTreeSet::from_iter(active().filter(|it| it.1.runs_a_master()).map(|it| &it.1.machine));
         let is_short = self.has_masters_in_nodes(region) && taken.len() < self.masters_wanted();
         let is_free = |node: &Node| node.master_from.is_none() && !taken.contains(&node.machine);
-        active().find(|&(id, node)| is_short && is_free(node) && is_up(id)).map(|it| it.0)
+        let in_its_zone = |node: &Node| {
+            let zone = self.zone_of(node);
+            active()
+                .filter(|it| zone.is_some() && it.1.runs_a_master() && self.zone_of(it.1) == zone)
+                .count()
+        };
+        let free = active().filter(|&(id, node)| is_short && is_free(node) && is_up(id));
+        free.min_by_key(|it| in_its_zone(it.1)).map(|it| it.0)
     }
 
     /// The retired nodes that still run a master.
@@ -113,9 +120,14 @@ impl ClusterFile {
     /// if none is needed, or if the nodes that could take one are down.
     pub fn next_move_of_masters(&self, is_up: impl Fn(NodeId) -> bool) -> Change {
         let mut change = Change::default();
-        for region in 0..self.regions as u16 {
+        for region in 0..self.region_count() {
             let count = self.masters_in(region).count();
             let leaving = self.retired_masters().filter(|it| it.region == region);
+            // No clock is left to need a quorum of them.
+            if !self.active_regions().contains(&region) {
+                change.stop_masters.extend(leaving.map(|it| it.name.clone()));
+                continue;
+            }
             // One that is down goes first, since it helps no quorum.
             let leaving = leaving.min_by_key(|it| self.node(&it.name).is_ok_and(|it| is_up(it.0)));
             let stop = leaving.map(|it| it.name.clone()).filter(|name| {
@@ -162,15 +174,16 @@ impl ClusterFile {
                 ));
             }
         }
-        for region in (0..self.regions as u16).filter(|&it| self.has_masters_in_nodes(it)) {
+        for region in self.active_regions().into_iter().filter(|&it| self.has_masters_in_nodes(it))
+        {
             let active = self.active_nodes().filter(|it| it.1.region == region);
             let machines = BTreeSet::from_iter(active.map(|it| &it.1.machine)).len() as u64;
             let (liars, needed) = (self.settings.liars, 2 * u64::from(self.settings.liars) + 1);
             if machines < needed {
                 return Err(format!(
                     "region {region} runs its time masters in its nodes, and has those on {machines} machines, but \
-                     `liars = {liars}` needs {needed}. Add nodes. A new cluster can also list masters of their own, or \
-                     allow fewer liars"
+                     `liars = {liars}` needs {needed}. Give it that many or none, or allow fewer liars. A new cluster can \
+                     also list masters of their own"
                 ));
             }
         }

@@ -22,6 +22,14 @@ pub struct Tolerance {
     pub unsignalled_restore: bool,
     /// Empty if there is only one.
     pub regions: Vec<RegionLoss>,
+    pub zones: Vec<ZoneLoss>,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize)]
+pub struct ZoneLoss {
+    pub region: u16,
+    pub zone: String,
+    pub groups_stopped: usize,
 }
 
 /// What happens if a whole region is lost.
@@ -67,8 +75,20 @@ impl ClusterFile {
             to_restart(masters) >= masters
         };
         let regions_short_of_masters = Vec::from_iter(regions.iter().copied().filter(needs_all));
+        let zones =
+            self.active_nodes().filter_map(|(id, it)| Some(((it.region, self.zone_of(it)?), id)));
+        let zones = BTreeMap::from_iter(zones).into_iter().map(|((region, zone), id)| {
+            let left = groups()
+                .map(|it| it.iter().filter(|it| !info(it).shares_a_zone_with(info(&id))).count());
+            ZoneLoss {
+                region,
+                zone: zone.to_owned(),
+                groups_stopped: left.filter(|&it| it < quorum).count(),
+            }
+        });
         Tolerance {
-            replicas: self.replicas,
+            zones: zones.collect(),
+            replicas: self.replicas_wanted(),
             quorum,
             machines_down: (1..wanted).take_while(bears).count(),
             power_cut_with_a_dead_machine: has_overlap && regions_short_of_masters.is_empty(),
@@ -117,6 +137,14 @@ impl fmt::Display for Tolerance {
             true => "\nNothing is lost if one machine is put back to a snapshot of its memory with no signal.",
             false => "\nTransfers can be lost if a machine is put back to a snapshot of its memory with no signal.",
         })?;
+        if !self.zones.is_empty() && self.zones.iter().all(|it| it.groups_stopped == 0) {
+            f.write_str("\nEvery group keeps a quorum without any one zone.")?;
+        }
+        for ZoneLoss { region, zone, groups_stopped } in
+            self.zones.iter().filter(|it| it.groups_stopped > 0)
+        {
+            write!(f, "\nWithout zone {zone} of region {region}, {groups_stopped} groups stop.")?;
+        }
         if !self.regions.is_empty() && self.regions.iter().all(|it| it.groups_stopped == 0) {
             f.write_str("\nPayments go on without any one region.")?;
         }

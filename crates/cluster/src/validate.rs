@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::NodeId;
 
-use crate::{ClusterFile, Node, PtpDevice, Source};
+use crate::{ClusterFile, Node, PtpDevice, REGIONS_MAX, Source};
 
 type Verdict = Result<(), String>;
 
@@ -36,6 +36,7 @@ pub(crate) fn is_plain_name(name: &str) -> bool {
 pub(crate) fn check(cluster: &ClusterFile) -> Verdict {
     check_sizes(cluster)?;
     check_names_and_ports(cluster)?;
+    cluster.check_places()?;
     if !cluster.has_old_time_settings() {
         check_time_settings(cluster)?;
         check_masters(cluster)?;
@@ -64,6 +65,8 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
         + cluster.edits.len()
         + cluster.formats.len();
     let most = EPOCH_MAX + cluster.nodes.len() + ends.count() + cluster.pins.len() + records;
+    // The groups log it in three bytes.
+    let most = most.min((1 << 24) - 1);
     require!(epoch as usize <= most, "`epoch` is {epoch}, but must be at most {most}");
     require!((1..=64).contains(&regions), "`regions` is {regions}, but must be from 1 to 64");
     require!(
@@ -106,15 +109,15 @@ fn check_names_and_ports(cluster: &ClusterFile) -> Verdict {
         let addresses = vec![&it.api, &it.peer, &it.http, &it.control];
         (it.name.as_str(), it.region, if it.retired.is_none() { addresses } else { Vec::new() })
     });
-    let mut names = BTreeSet::new();
+    let (mut names, regions) = (BTreeSet::new(), cluster.region_count().min(REGIONS_MAX));
     let mut users = BTreeMap::new();
     for (name, region, addresses) in references.chain(masters).chain(nodes) {
         require!(is_plain_name(name), "the name `{name}` must be letters, digits, `-`, `_` or `.`");
         require!(names.insert(name), "the name `{name}` is used twice");
         require!(
-            u32::from(region) < cluster.regions,
+            region < regions,
             "`{name}` is in region {region}, but the regions are 0 to {}",
-            cluster.regions - 1
+            regions - 1
         );
         for address in addresses {
             if let Some(other) = users.insert(address, name) {
@@ -153,7 +156,8 @@ fn check_masters(cluster: &ClusterFile) -> Verdict {
         );
     }
     require!(
-        cluster.regions == 1 || cluster.has_time_sources(),
+        cluster.far_regions_since().is_none() && masters.iter().all(|it| it.region == 0)
+            || cluster.has_time_sources(),
         "the masters of several regions need a common source of time: give each a `source` (`follows=` \
          in a list of hosts)"
     );
@@ -162,7 +166,10 @@ fn check_masters(cluster: &ClusterFile) -> Verdict {
         "there can be only {REFERENCES_MAX} references"
     );
     let liars = u64::from(cluster.settings.liars);
-    for region in 0..cluster.regions as u16 {
+    // A region that is yet to get nodes, and not one that they have left.
+    let is_coming = |&region: &u16| cluster.nodes.iter().all(|it| it.region != region);
+    let coming = cluster.listed_masters().map(|it| it.region).filter(is_coming);
+    for region in cluster.active_regions().into_iter().chain(coming) {
         let machines = cluster.masters_to_ask(region).count();
         require!(
             machines as u64 > 2 * liars,
@@ -208,19 +215,14 @@ fn check_nodes(cluster: &ClusterFile) -> Verdict {
             return Err(format!("`{other}` and `{name}` have the same `data_dir` on one host"));
         }
     }
-    for region in 0..cluster.regions as u16 {
-        require!(
-            cluster.nodes.iter().any(|node| node.region == region && node.joined == 0),
-            "region {region} has no founding node"
-        );
-    }
     let retirements = cluster.nodes.iter().filter_map(|node| node.retired);
-    for epoch in retirements.chain([0]).collect::<BTreeSet<_>>() {
+    let recounts = cluster.edits.iter().filter(|it| it.moves_replicas()).map(|it| it.epoch);
+    for epoch in retirements.chain(recounts).chain([0]).collect::<BTreeSet<_>>() {
         let active: Vec<_> = cluster.nodes.iter().filter(|it| it.is_active_in(epoch)).collect();
         require!(
-            active.len() >= cluster.replicas as usize,
+            active.len() >= cluster.replicas_in(epoch) as usize,
             "{} replicas need as many nodes, but epoch {epoch} has {}",
-            cluster.replicas,
+            cluster.replicas_in(epoch),
             active.len()
         );
         require!(
@@ -261,7 +263,7 @@ fn check_pins(cluster: &ClusterFile) -> Verdict {
 /// node may miss several.
 pub(crate) fn check_change_of_masters(old: &ClusterFile, new: &ClusterFile) -> Verdict {
     require!(old.id == new.id, "it belongs to cluster {}, not {}", new.id, old.id);
-    for region in (0..old.regions as u16).filter(|&it| !old.has_masters_in_nodes(it)) {
+    for region in old.active_regions().into_iter().filter(|&it| !old.has_masters_in_nodes(it)) {
         let [before, after] =
             [old, new].map(|it| BTreeSet::from_iter(it.masters_to_ask(region).map(|it| &*it.name)));
         let changed = Vec::from_iter(before.symmetric_difference(&after).copied());

@@ -80,7 +80,12 @@ fn each_fault_is_named() {
         ("groups = 64", "groups = 65", "`groups` is 65"),
         ("replicas = 3", "replicas = 2", "must be 1, or from 3 to 7"),
         ("replicas = 3", "replicas = 5", "epoch 0 has 3"),
-        ("regions = 1", "regions = 2", "has those on 0 machines"),
+        (
+            "name = \"master4\"\nregion = 0",
+            "name = \"master4\"\nregion = 1",
+            "has masters on 4 machines",
+        ),
+        ("name = \"node2\"\nregion = 0", "name = \"node2\"\nregion = 1", "the regions are 0 to 0"),
         ("region = 0", "region = 1", "the regions are 0 to 0"),
         ("name = \"node1\"", "name = \"node0\"", "`node0` is used twice"),
         ("name = \"node1\"", "name = \"../x\"", "must be letters"),

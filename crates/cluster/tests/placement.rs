@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use meridian_cluster::{Change, ClusterFile, LOOPBACK, Lead, LocalLayout, Shape};
-use meridian_model::{NodeId, Topology, scatter};
+use meridian_cluster::{
+    Change, ClusterFile, Edit, FAR_REGIONS, LOOPBACK, Lead, LocalLayout, Node, REPLICAS, Shape,
+};
+use meridian_model::{NodeId, NodeInfo, Topology, scatter};
 
 fn cluster(nodes: u16, regions: u32, groups: u32, lanes: u16) -> ClusterFile {
     let shape = Shape { regions, shards: groups, groups: Some(groups), ..Shape::default() };
@@ -319,5 +321,93 @@ fn a_cluster_may_grow_tenfold_and_is_warned_once_a_node_has_nothing_to_lead() {
         let full = cluster(groups as u16, regions, groups, 1);
         assert_eq!(full.outgrown(), None);
         assert!(grown(&full, 0).outgrown().unwrap().contains("outgrown its groups: region 0"));
+    }
+}
+
+fn edited(cluster: &ClusterFile, edits: impl IntoIterator<Item = (String, String)>) -> ClusterFile {
+    let edits = edits.into_iter().map(|(key, value)| Edit::new(&key, value)).collect();
+    cluster.with(&Change { edits, ..Change::default() }).unwrap()
+}
+
+fn with_replicas(cluster: &ClusterFile, count: u32) -> ClusterFile {
+    edited(cluster, [(REPLICAS.into(), count.to_string())])
+}
+
+/// With its own masters.
+fn with_region(cluster: &ClusterFile, region: u16, nodes: usize) -> ClusterFile {
+    let mut draft = cluster.clone();
+    (0..nodes).for_each(|_| draft.nodes.push(draft.next_node(region, LOOPBACK)));
+    cluster.with(&cluster.adding(draft.nodes.split_off(cluster.nodes.len()))).unwrap()
+}
+
+fn most_in_one<K: Ord>(topology: &Topology, place: impl Fn(&NodeInfo) -> K) -> usize {
+    let most = |wanted: &[NodeId]| {
+        let places = || wanted.iter().map(|&it| place(&topology.nodes[usize::from(it)]));
+        places().map(|one| places().filter(|it| *it == one).count()).max().unwrap()
+    };
+    topology.placement.iter().map(|it| most(&it.wanted)).max().unwrap()
+}
+
+#[test]
+fn replicas_stay_in_different_zones_through_every_change() {
+    let founded = cluster(12, 1, 36, 1);
+    let zones = (0..12).map(|it| (format!("node{it}.zone"), format!("z{}", it / 4)));
+    let mut file = edited(&founded, zones);
+    assert_eq!(file.topology().placement[5].founders, founded.topology().placement[5].founders);
+    assert_even(&file, 1.0);
+    for step in 0..40 {
+        let topology = file.topology();
+        assert_eq!(
+            most_in_one(&topology, |it| it.zone),
+            (file.replicas_wanted() as usize).div_ceil(3),
+            "step {step}"
+        );
+        for group in topology.placement.iter().filter(|it| it.wanted.len() == 3) {
+            let zones = group.spares.iter().map(|&it| topology.nodes[usize::from(it)].zone);
+            assert_eq!(BTreeSet::from_iter(zones).len(), 3, "a zone has no spare");
+        }
+        let (node, it) = file.active_nodes().nth(scatter(step) as usize % 12).unwrap();
+        let zone = file.zone_of(it).map(str::to_owned);
+        let pin = vec![Lead { group: (scatter(!step) % 36) as u32, node, extra_load: 3 }];
+        let (add, retire) =
+            (vec![Node { zone, ..file.next_node(0, LOOPBACK) }], vec![it.name.clone()]);
+        file = match step % 4 {
+            0 | 1 => file.with(&Change { pin, ..Change::default() }).unwrap(),
+            2 => file.with(&Change { add, retire, ..Change::default() }).unwrap(),
+            _ => with_replicas(&file, [6, 3, 5, 3][step as usize / 4 % 4]),
+        };
+    }
+}
+
+#[test]
+fn a_cluster_of_one_region_spreads_over_three_and_changes_its_replicas_with_few_copies() {
+    for homes in [1, 3] {
+        let mut one = cluster(6, 1, 36, 1);
+        one.regions = homes;
+        let early = one.with(&one.adding(vec![one.next_node(1, LOOPBACK)]));
+        assert!(early.unwrap_err().to_string().contains("only `meridian add-node` can begin"));
+        let announced = edited(&one, [(FAR_REGIONS.into(), "true".into())]);
+        let three = with_region(&with_region(&announced, 1, 6), 2, 6);
+        assert_eq!([0, 1, 2].map(|it| three.masters_in(it).count()), [5, 6, 6]);
+        let (six, before) = (with_replicas(&three, 6), three.topology());
+        let back = with_replicas(&six, 3);
+        for (file, in_one_region) in [(&three, 1), (&six, 2), (&back, 1)] {
+            let topology = file.topology();
+            assert_eq!(most_in_one(&topology, |it| it.region), in_one_region);
+            assert_even(file, 2.0);
+            for ((group, now), first) in
+                (0..).zip(&topology.placement).zip(one.topology().placement)
+            {
+                assert_eq!(now.founders, first.founders, "an earlier epoch is placed anew");
+                assert_eq!(
+                    u32::from(topology.nodes[usize::from(now.wanted[0])].region),
+                    group % homes
+                );
+            }
+        }
+        assert!(copies(&before, &six.topology()) <= 3 * 36 + 4);
+        assert!(copies(&six.topology(), &back.topology()) <= 4);
+        let group = &back.topology().placement[0];
+        assert!(group.keeps_count(back.epoch, 3) && !group.keeps_count(three.epoch, 3));
     }
 }

@@ -268,7 +268,9 @@ impl Survey<'_> {
             let leaders = || fence.groups.iter().filter_map(|it| leaders.get(it));
             let votes = |node: NodeId| leaders().any(|it| it.voters.contains(&node.into()));
             // One voter too few is a drop.
-            let is_short = leaders().any(|it| it.voters.len() + 1 < self.cluster.replicas as usize);
+            let is_short = leaders().any(|it| {
+                it.voters.len() as u32 + 1 < it.logged_count.unwrap_or(self.cluster.replicas)
+            });
             let is_back =
                 |&it: &NodeId| retired_in(it).is_none() && self.nodes[usize::from(it)].is_ok();
             let is_being_replaced =

@@ -255,6 +255,7 @@ impl Survey<'_> {
                 && replica.breach.is_empty()
                 && replica.term == status.term
                 && replica.voters.len() == wanted.len()
+                && replica.logged_count.is_none_or(|it| it as usize == wanted.len())
         };
         let is_well = |&node: &u32| {
             let replica = self.replica(node as NodeId, group);
@@ -388,7 +389,7 @@ impl Survey<'_> {
     /// As opposed to one that is only electing a leader in place of the damaged one.
     fn is_stopped_by_damage(&self, group: GroupId) -> bool {
         let voters = || self.replicas(group).filter(|(_, it)| it.role() == Role::Follower);
-        let needed = self.cluster.replicas as usize / 2 + 1;
+        let needed = self.cluster.replicas_wanted() as usize / 2 + 1;
         self.damaged(group).next().is_some()
             && self.leader(group).is_none()
             && voters().count() < needed

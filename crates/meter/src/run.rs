@@ -41,6 +41,7 @@ fn topology(case: &Case) -> Topology {
         GroupPlacement { founders: wanted.clone(), wanted, ..Default::default() }
     };
     let node = |number: NodeId| NodeInfo {
+        zone: None,
         region: 0,
         machine: number.into(),
         lanes: case.lanes,
@@ -50,6 +51,7 @@ fn topology(case: &Case) -> Topology {
         revoked_in: None,
     };
     Topology {
+        regions: 1,
         epoch: 0,
         sharding: Sharding { regions: 1, shards: 2_000, groups: case.groups },
         nodes: (0..NODES).map(node).collect(),

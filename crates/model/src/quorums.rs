@@ -1,6 +1,7 @@
 //! How many of a group's voters it takes to commit, elect or recover.
 //!
-//! That depends on two numbers. The cluster file *wants* so many replicas. The *voters* are those that the group has just
+//! That depends on two numbers. The group's log *wants* so many replicas, which follows the cluster file by steps of one.
+//! The *voters* are those that the group has just
 //! now: one more during a move, one less after a drop, and any fewer after a write-off.
 //!
 //! If an odd number is wanted, a quorum is a majority of the voters. If an even number is, any two quorums share two
@@ -14,11 +15,17 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quorums {
     wanted: usize,
+    may_be_outdated: bool,
 }
 
 impl Quorums {
     pub const fn of(wanted: usize) -> Self {
-        Self { wanted }
+        Self { wanted, may_be_outdated: false }
+    }
+
+    /// For a start whose group may have gone on to another number, and so to smaller quorums. It must hear every node.
+    pub const fn outdated_if(self, may_be_outdated: bool) -> Self {
+        Self { may_be_outdated, ..self }
     }
 
     pub const fn wanted(self) -> usize {
@@ -64,7 +71,7 @@ impl Quorums {
     /// How many nodes a start may leave unheard, of all that the group may be on. Every commit since the group had these
     /// voters is then on two of the others.
     pub fn unheard_max(self, voters: usize) -> usize {
-        match self.is_even() {
+        match self.is_even() && !self.may_be_outdated {
             true => self.size(voters.min(self.wanted)).saturating_sub(2),
             false => 0,
         }

@@ -22,6 +22,8 @@ pub struct Endpoint {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodeInfo {
     pub region: u16,
+    /// Nodes with the same number are in one part of one region, which can fail as a whole.
+    pub zone: Option<u32>,
     /// Nodes with the same number share a clock, so they cannot witness for each other.
     pub machine: u32,
     pub lanes: u16,
@@ -36,6 +38,10 @@ pub struct NodeInfo {
 }
 
 impl NodeInfo {
+    pub fn shares_a_zone_with(&self, other: &Self) -> bool {
+        self.zone.is_some() && self.zone == other.zone
+    }
+
     pub fn is_active_in(&self, epoch: u32) -> bool {
         self.joined <= epoch && self.retired_in.is_none_or(|it| epoch < it)
     }
@@ -121,10 +127,10 @@ impl GroupPlacement {
         self.listed().chain(dropped.map(|it| it.0))
     }
 
-    /// Each set of nodes that was wanted in `epoch` or an earlier one.
-    pub fn places_up_to(&self, epoch: u32) -> impl Iterator<Item = &Vec<NodeId>> {
-        let changes = self.wanted_before.partition_point(|it| it.1 <= epoch);
-        self.wanted_before.iter().map(|it| &it.0).chain([&self.wanted]).take(changes + 1)
+    /// Whether a group that has logged `epoch` and `count` keeps that number of replicas.
+    pub fn keeps_count(&self, epoch: u32, count: usize) -> bool {
+        let mut later = self.wanted_before.iter().rev().take_while(|it| it.1 > epoch);
+        self.wanted.len() == count && later.all(|it| it.0.len() == count)
     }
 
     /// Where the group is or was wanted. Most of its voters are always there.
@@ -144,6 +150,8 @@ pub struct Topology {
     /// Rises with each change to the nodes or the placement.
     pub epoch: u32,
     pub sharding: Sharding,
+    /// How many have ever had a node, which can be fewer or more than the wallets are divided among.
+    pub regions: u32,
     /// Indexed by [`NodeId`].
     pub nodes: Vec<NodeInfo>,
     /// Indexed by [`GroupId`].

@@ -162,6 +162,10 @@ impl Batching {
         Self { is_across_regions: regions > 1, ..Self::default() }
     }
 
+    pub fn set_regions(&mut self, regions: u32) {
+        self.is_across_regions = regions > 1;
+    }
+
     pub fn begin_turn(
         &mut self,
         now: Monotonic,

@@ -60,7 +60,7 @@ impl Profile {
     }
 
     pub fn of(topology: &Topology) -> Self {
-        if topology.sharding.regions > 1 { Self::ACROSS_REGIONS } else { Self::ONE_REGION }
+        if topology.regions > 1 { Self::ACROSS_REGIONS } else { Self::ONE_REGION }
     }
 }
 

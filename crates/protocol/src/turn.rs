@@ -75,7 +75,7 @@ impl Turn {
             rollback_evidence: RollbackEvidence::default(),
             tick_at: Monotonic::ZERO,
             is_forked: false,
-            batching: Batching::new(config.topology.sharding.regions),
+            batching: Batching::new(config.topology.regions),
             wide_draws: WideDraws::default(),
             wide_lookups: WideDraws::default(),
             load: Load::default(),

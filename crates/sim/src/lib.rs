@@ -29,7 +29,7 @@ pub use disk::StoreSafeguard;
 pub use oracle::{Check, Violation};
 pub use run::{
     Campaign, Failure, LargeReport, LargeRun, LoadRun, Summary, Verdict, play_the_operator,
-    run_archive, run_seed,
+    run_archive, run_recounting, run_seed,
 };
 pub use shape::{Options, Safeguard, Shape};
 pub use timekeeping::run_timekeeping;

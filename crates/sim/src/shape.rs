@@ -106,6 +106,8 @@ pub struct Shape {
     /// How many of the first region's first nodes share a machine, and so a clock.
     pub on_one_machine: u16,
     pub replicas: u32,
+    /// Whether that number may change. Only one disk of a group may then be bad.
+    pub is_recounted: bool,
     pub groups: u32,
     pub lanes: u16,
     pub commit_wait: CommitWait,
@@ -148,6 +150,7 @@ impl Default for Shape {
             nodes: 3,
             on_one_machine: 1,
             replicas: 3,
+            is_recounted: false,
             groups: 3,
             lanes: 1,
             commit_wait: CommitWait::TwoClocks,
@@ -188,6 +191,7 @@ impl Shape {
         let usual = Limits::default().requests;
         let unsaved_bytes = dice.pick(&[500, 4_000, 30_000, Limits::default().unsaved_bytes]);
         Self {
+            is_recounted: false,
             regions,
             nodes,
             on_one_machine: if nodes > 3 && dice.percent(25) { 2 } else { 1 },

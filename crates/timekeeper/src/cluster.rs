@@ -105,7 +105,7 @@ pub(crate) fn master_options(cluster: &ClusterFile, master: &Master) -> Result<M
         None => Upstream::References(references(cluster, &keys)?),
     };
     // One that shares its machine with an earlier one is asked by nobody, and stands in for that one in its own list.
-    let asked = (0..cluster.regions as u16).flat_map(|region| cluster.masters_to_ask(region));
+    let asked = (0..cluster.region_count()).flat_map(|region| cluster.masters_to_ask(region));
     let is_mate = |it: &Master| (it.region, &it.machine) == (master.region, &master.machine);
     let all: Vec<_> = asked.map(|it| if is_mate(it) { master } else { it }).collect();
     let peer = |it: &&Master| Ok((it.region, source(&keys, &it.name, &it.address)?));
@@ -278,7 +278,7 @@ pub fn clock_options(
     let poll = Span::from_millis(cluster.settings.clock_poll_ms.into());
     let options =
         ClockOptions::new(sources.collect::<Result<_>>()?, cluster.settings.liars as usize, poll);
-    Ok(ClockOptions { has_far_regions: cluster.regions > 1, ..options })
+    Ok(ClockOptions { has_far_regions: cluster.far_regions_since().is_some(), ..options })
 }
 
 fn references(cluster: &ClusterFile, keys: &Keys) -> Result<Vec<TimeSource>> {

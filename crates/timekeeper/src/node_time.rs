@@ -50,10 +50,13 @@ impl NodeTime {
         next.check_time_is_migrated(&self.name)?;
         current.check_change_of_masters(next)?;
         let region = next.node(&self.name)?.1.region;
-        let asking = |it: &ClusterFile| (it.settings.liars, it.settings.clock_poll_ms);
-        if asking(current) != asking(next)
-            || current.masters_to_ask(region).ne(next.masters_to_ask(region))
-        {
+        let asking = |it: &ClusterFile| {
+            (it.settings.liars, it.settings.clock_poll_ms, it.far_regions_since())
+        };
+        let has_changed = asking(current) != asking(next)
+            || current.masters_to_ask(region).ne(next.masters_to_ask(region));
+        // A retired region has none. The clock then runs out.
+        if has_changed && next.masters_in(region).next().is_some() {
             self.clock().change_sources(clock_options(next, region, Some(&self.name))?)?;
             tracing::info!("asking the changed time masters");
         }

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use meridian_cluster::{
     Address, ClusterFile, FILE_NAME, Master, Node, PtpDevice, Reference, Restores, Source,
+    Tolerance,
 };
 use meridian_timekeeper::cluster::allow_creation;
 use serde_json::json;
@@ -31,7 +32,7 @@ In a region with no `master` line the nodes run the time masters, which takes 2 
 machines. `follows` then goes on each node's line, and names an NTP server or a PTP clock.
 
 Keys: region (from 0), name, machine (default: the host), port (the process's first), and for a
-node lanes, weight (default: its lanes) and data. Names default to master0, master1, ... and
+node zone, lanes, weight (default: its lanes) and data. Names default to master0, master1, ... and
 node0, node1, ... in the order of the list. A master that follows an NTP server may have key, a
 file in chrony's format. One that follows a device, such as /dev/ptp0, needs error_us or
 error_file, and may have ahead_s. Masters that follow nothing follow the references, if there are
@@ -48,6 +49,10 @@ pub struct Args {
     hosts: PathBuf,
     #[command(flatten)]
     shape: ShapeArgs,
+    /// The regions among which wallets have their homes, for good. Give more than the list has, to leave room for
+    /// later ones. [default: those of the list]
+    #[arg(long)]
+    regions: Option<u32>,
     /// Event loops in each node whose line does not say. About half a host's cores is right.
     #[arg(long, default_value_t = 1)]
     lanes: u16,
@@ -175,6 +180,7 @@ impl Processes {
         let lanes = keys.take("lanes", args.lanes)?;
         Ok(Node {
             lanes,
+            zone: keys.take_any("zone")?,
             source: keys.source()?,
             source_key: keys.take_any("key")?,
             weight: keys.take("weight", lanes.into())?,
@@ -182,6 +188,13 @@ impl Processes {
             ..Node::on(&name, keys.take("region", 0)?, host, port)
         })
     }
+}
+
+pub fn tolerance_of(cluster: &ClusterFile) -> Tolerance {
+    cluster.tolerance(|masters| {
+        let quorums = meridian_timekeeper::Quorums::new(masters, cluster.settings.liars as usize);
+        quorums.restart.max(quorums.strong)
+    })
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -201,8 +214,8 @@ pub fn run(args: Args) -> Result<()> {
     let last_region = nodes.iter().map(|node| node.region).max().unwrap_or(0);
     let masters_in = |region| masters.iter().filter(|master| master.region == region).count();
     let fewest = (0..=last_region).map(masters_in).filter(|&it| it > 0).min();
-    let mut shape =
-        args.shape.shape_to_grow(u32::from(last_region) + 1, fewest.map(|it| it as u32), &nodes);
+    let regions = args.regions.unwrap_or(u32::from(last_region) + 1);
+    let mut shape = args.shape.shape_to_grow(regions, fewest.map(|it| it as u32), &nodes);
     shape.settings.allow_faults = args.allow_faults;
     shape.settings.restores = args.restores;
     let mut cluster = ClusterFile::found(&args.dir, shape, references, masters, nodes);
@@ -237,10 +250,7 @@ pub fn run(args: Args) -> Result<()> {
              machines, add `restores` to the file's [settings]: see docs/deploy.md."
         );
     }
-    let tolerance = cluster.tolerance(|masters| {
-        let quorums = meridian_timekeeper::Quorums::new(masters, cluster.settings.liars as usize);
-        quorums.restart.max(quorums.strong)
-    });
+    let tolerance = tolerance_of(&cluster);
     let report = json!({ "cluster": cluster.path, "id": cluster.id, "survives": tolerance });
     args.output.print(&report, |_| {
         format!(

@@ -26,7 +26,7 @@ pub fn state(cluster: &ClusterFile, answer: Option<&MasterStatus>) -> String {
 
 /// The regions whose nodes have no time, or will have none once their samples have run out.
 pub fn lack_of_quorum(cluster: &ClusterFile, serves: impl Fn(&str) -> bool) -> Option<String> {
-    let lacking = (0..cluster.regions as u16).filter_map(|region| {
+    let lacking = cluster.active_regions().into_iter().filter_map(|region| {
         let asked = Vec::from_iter(cluster.masters_to_ask(region).map(|it| it.name.as_str()));
         let (serving, missing): (Vec<&str>, Vec<_>) =
             asked.iter().partition(|it| serves(it));

@@ -15,6 +15,7 @@ pub mod move_masters;
 pub mod placement;
 mod protection;
 pub mod rebalance;
+mod regions;
 pub mod release;
 pub mod resize;
 pub mod resume;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use meridian_cluster::{Change, ClusterFile};
-use meridian_fleet::{Canvass, PATIENCE, Quorum, Surveyor};
+use meridian_fleet::{Canvass, Goal, PATIENCE, Quorum, Surveyor};
 use meridian_timekeeper::cluster::ask_masters;
 use serde_json::json;
 
@@ -13,7 +13,7 @@ use super::masters;
 use crate::common::{ClusterArg, Output};
 
 /// After so long no node has a sample from before the last step, and a new master has heard what the nodes tell it.
-const STEADY: Duration = Duration::from_secs(11);
+pub const STEADY: Duration = Duration::from_secs(11);
 const POLL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -58,7 +58,7 @@ pub fn start_masters_for(file: &ClusterFile, liars: u32) -> Result<ClusterFile> 
         if step == Change::default() {
             return check_none_left(&file).map(|()| file);
         }
-        let lack = lack_of_current_quorum(&file)?;
+        let lack = lack_of_current_quorum(&file)?.or(unfinished_drain_of_a_region(&file)?);
         if let Some(lack) = lack.as_ref().filter(|_| moved_at.elapsed() > PATIENCE) {
             bail!("the time masters were not moved. {lack} Then run `meridian move-masters`");
         }
@@ -77,6 +77,16 @@ pub fn start_masters_for(file: &ClusterFile, liars: u32) -> Result<ClusterFile> 
         eprintln!("Epoch {} {}.", file.epoch, step.describe());
         (steady_since, moved_at) = (Instant::now(), Instant::now());
     }
+}
+
+/// Its masters all stop at once, and its nodes need the time until then.
+fn unfinished_drain_of_a_region(file: &ClusterFile) -> Result<Option<String>> {
+    let active = file.active_regions();
+    let Some(node) = file.retired_masters().find(|it| !active.contains(&it.region)) else {
+        return Ok(None);
+    };
+    let why = Surveyor::new(file)?.survey().shortfall(Goal::Settled);
+    Ok(why.map(|why| format!("Region {} is still being drained: {why}.", node.region)))
 }
 
 /// A master that has missed the last step serves by an older list, whose quorums the next one may not meet.

@@ -1,4 +1,4 @@
-//! `meridian add-node`, `drain` and `replace`.
+//! `meridian add-node`, `drain`, `replace` and `replicas`.
 //!
 //! Each only gives the nodes a new epoch of the cluster file. Every group's leader then moves
 //! its own replicas, so a move goes on if the command is interrupted.
@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use meridian_cluster::{Change, ClusterFile, LOOPBACK, Node};
+use meridian_cluster::{Change, ClusterFile, Edit, LOOPBACK, Node, REPLICAS};
 use meridian_fleet::{Canvass, Fleet, Goal, Lifetime, Quorum, Survey, Surveyor};
 use serde_json::json;
 
@@ -39,6 +39,10 @@ pub struct NewNode {
     /// clocks. [default: as the other processes on that host, or else the host]
     #[arg(long)]
     machine: Option<String>,
+    /// A part of its region that can fail as a whole. A group's replicas avoid sharing one. Several are dealt to the
+    /// nodes in turn. [default: as the node replaced, or none]
+    #[arg(long = "zone", value_name = "ZONE", value_delimiter = ',')]
+    zones: Vec<String>,
     /// The first of its four ports. [default: as the other nodes, or after those of its host]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=65_531))]
     port: Option<u16>,
@@ -48,10 +52,10 @@ pub struct NewNode {
     /// Its share of its region's load. [default: as the node replaced, or the last one]
     #[arg(long)]
     weight: Option<u32>,
-    /// The NTP server for the time master that it may run. Masters that share a server go wrong together.
-    /// [default: as the node replaced, or the last one of its region]
-    #[arg(long, value_name = "SERVER", value_parser = meridian_cluster::Source::ntp_server)]
-    follows: Option<meridian_cluster::Source>,
+    /// The NTP server for the time master that it may run. Masters that share a server go wrong together, so give
+    /// several for several nodes. [default: as the node replaced, or the last one of its region]
+    #[arg(long, value_name = "SERVER", value_delimiter = ',', value_parser = meridian_cluster::Source::ntp_server)]
+    follows: Vec<meridian_cluster::Source>,
 }
 
 #[derive(clap::Args)]
@@ -63,7 +67,7 @@ pub struct AddArgs {
     #[arg(long, default_value_t = 1, conflicts_with = "hosts",
           value_parser = clap::value_parser!(u16).range(1..=1000))]
     count: u16,
-    /// Where they are. [default: for each node, the region that has the fewest]
+    /// Where they are. It may be the next region, which then begins with all of them. [default: for each node, the region that has the fewest]
     #[arg(long)]
     region: Option<u16>,
     #[command(flatten)]
@@ -94,12 +98,23 @@ pub struct ReplaceArgs {
     follow: Follow,
 }
 
+#[derive(clap::Args)]
+pub struct ReplicasArgs {
+    /// Copies of each group, from 3 to 7. With 4 or 6, a power cut that kills a machine needs no operator.
+    count: u32,
+    #[command(flatten)]
+    follow: Follow,
+}
+
 impl NewNode {
-    fn applied_to(&self, node: Node, like: &Node) -> Node {
+    /// `turn` counts the nodes that the command has drafted before.
+    fn applied_to(&self, node: Node, like: &Node, turn: usize) -> Node {
+        let zone = self.zones.iter().cycle().nth(turn).cloned().or(node.zone.clone());
+        let node = Node { zone, ..node };
         let node = self.port.map_or(node.clone(), |first| node.with_ports_from(first));
         let lanes = self.lanes.unwrap_or(like.lanes);
         let machine = self.machine.clone().unwrap_or(node.machine);
-        let source = self.follows.clone().or(node.source);
+        let source = self.follows.iter().cycle().nth(turn).cloned().or(node.source);
         Node { machine, lanes, source, weight: self.weight.unwrap_or(like.weight), ..node }
     }
 }
@@ -110,21 +125,33 @@ fn local_host(cluster: &ClusterFile) -> Result<String> {
 }
 
 pub fn add(args: AddArgs) -> Result<()> {
-    let canvass = args.follow.canvass()?;
-    let cluster = &canvass.newest;
+    let mut canvass = args.follow.canvass()?;
     let hosts = match args.hosts.is_empty() {
-        true => vec![local_host(cluster)?; args.count.into()],
+        true => vec![local_host(&canvass.newest)?; args.count.into()],
         false => args.hosts,
     };
-    let mut draft = cluster.clone();
-    for host in hosts {
-        let size = |&region: &u16| draft.active_nodes().filter(|it| it.1.region == region).count();
-        let region = args.region.or((0..cluster.regions as u16).min_by_key(size));
-        let node = draft.next_node(region.expect("a cluster has regions"), &host);
-        draft.nodes.push(args.new.applied_to(node.clone(), &node));
+    let nodes_in = |cluster: &ClusterFile| {
+        let mut draft = cluster.clone();
+        for (turn, host) in hosts.iter().enumerate() {
+            let size =
+                |&region: &u16| draft.active_nodes().filter(|it| it.1.region == region).count();
+            let region = args.region.or(cluster.active_regions().into_iter().min_by_key(size));
+            let node = draft.next_node(region.expect("a cluster has nodes"), host);
+            draft.nodes.push(args.new.applied_to(node.clone(), &node, turn));
+        }
+        draft.nodes.split_off(cluster.nodes.len())
+    };
+    if let Some(region) = args.region.filter(|it| !canvass.newest.active_regions().contains(it)) {
+        canvass = Canvass::of(&super::regions::prepare(&canvass, region, nodes_in)?)?.catch_up()?;
     }
-    let add = draft.nodes.split_off(cluster.nodes.len());
-    args.follow.carry_out(&canvass, Change { add, ..Change::default() })
+    args.follow.carry_out(&canvass, canvass.newest.adding(nodes_in(&canvass.newest)))
+}
+
+pub fn replicas(args: ReplicasArgs) -> Result<()> {
+    let (canvass, edits) = (args.follow.canvass()?, vec![Edit::new(REPLICAS, args.count)]);
+    let change = Change { edits, ..Change::default() };
+    eprintln!("{}", super::init::tolerance_of(&canvass.newest.with(&change)?));
+    args.follow.carry_out(&canvass, change)
 }
 
 pub fn drain(args: DrainArgs) -> Result<()> {
@@ -139,12 +166,13 @@ pub fn replace(args: ReplaceArgs) -> Result<()> {
     ensure!(old.retired.is_none(), "{} is already retired", old.name);
     let host = args.host.map_or_else(|| local_host(cluster), Ok)?;
     let (source, source_key) = (old.source.clone(), old.source_key.clone());
-    let mut new = Node { source, source_key, ..cluster.next_node(old.region, &host) };
+    let zone = cluster.zone_of(old).map(str::to_owned);
+    let mut new = Node { source, source_key, zone, ..cluster.next_node(old.region, &host) };
     // Firewalls and probes know those ports. Every node of a local cluster may be started again.
     if host == old.api.host && !canvass.has_answered(id) && !cluster.is_local() {
         new = new.with_ports_from(old.api.port);
     }
-    let add = vec![args.new.applied_to(new, old)];
+    let add = vec![args.new.applied_to(new, old, 0)];
     args.follow.carry_out(&canvass, Change { add, retire: vec![args.node], ..Change::default() })
 }
 
@@ -213,7 +241,7 @@ impl Follow {
         let left = masters::left_behind(&cluster, &change.retire);
         let result = json!({
             "epoch": cluster.epoch, "added": added, "retired": change.retire, "settled": !self.no_wait,
-            "invitations": invitations,
+            "invitations": invitations, "replicas": cluster.replicas_wanted(),
             "masters_left_behind": Vec::from_iter(left.iter().map(|it| &it.name)),
         });
         self.output.print(&result, |_| match (self.no_wait, change.retire.join(", ")) {

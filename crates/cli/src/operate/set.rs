@@ -2,18 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
-use meridian_cluster::{Change, Edit};
+use anyhow::{Result, ensure};
+use meridian_cluster::{Change, Edit, REPLICAS};
 use meridian_fleet::{Canvass, Survey};
 use serde_json::json;
 
 use super::move_masters::{move_in_steps, start_masters_for};
-use crate::common::{ClusterArg, Output};
+use crate::common::{ClusterArg, Output, Usage};
 
 const KEYS: &str = "\
 Nodes follow these at once: liars, clock_poll_ms, time_floor_s, NAME.follows (an NTP server), and where the others are.
 These count from a node's next start: commit_wait, heal_after_s, restores, trust_disks, and where it listens itself,
-which is NAME.host and NAME.port (its first).";
+which is NAME.host and NAME.port (its first). NAME.zone moves replicas: follow that with `status --wait settled`.";
 
 #[derive(clap::Args)]
 #[command(after_help = KEYS)]
@@ -28,6 +28,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    ensure!(
+        args.edits.iter().all(|it| it.key != REPLICAS),
+        Usage("run `meridian replicas N`, which checks that they fit".into())
+    );
     let mut canvass = Canvass::of(&args.cluster.load()?)?.catch_up()?;
     let mut cluster = canvass.newest.clone();
     if !args.edits.is_empty() {

@@ -79,7 +79,11 @@ impl ShapeArgs {
         [
             ("--shards", differs(self.shards, cluster.shards)),
             ("--groups", differs(self.groups, cluster.groups)),
-            ("--replicas", differs(self.replicas, cluster.replicas)),
+            (
+                "--replicas",
+                differs(self.replicas, cluster.replicas)
+                    && differs(self.replicas, cluster.replicas_wanted()),
+            ),
             ("--commit-wait", differs(self.commit_wait, cluster.settings.commit_wait)),
             ("--liars", differs(self.liars, cluster.settings.liars)),
             ("--heal-after-s", differs(self.heal_after_s, cluster.settings.heal_after_s)),

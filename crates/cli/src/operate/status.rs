@@ -95,6 +95,7 @@ struct NodeReport {
     region: u16,
     /// The base URL of its API in JSON.
     http_api: String,
+    zone: Option<String>,
     /// Known if the node answers or is on this host.
     pid: Option<u32>,
     data_dir: PathBuf,
@@ -214,6 +215,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
             name: node.name.clone(),
             region: node.region,
             http_api: cluster.http_api(node),
+            zone: cluster.zone_of(node).map(str::to_owned),
             pid: pid(&node.name),
             data_dir: cluster.locate(&node.data_dir),
             retired: node.retired.is_some(),

@@ -182,6 +182,7 @@ fn replica(node: NodeId, status: &GroupStatus) -> Replica {
         log: (status.last_term, status.last_index),
         applied: (status.applied_term, status.applied_index),
         voters: nodes(&status.voters),
+        count: status.logged_count,
         has_learners: !status.learners.is_empty(),
         waiting_for: nodes(&status.waiting_for),
         view: status.view(),

@@ -3,7 +3,7 @@
 //! Each epoch starts from the placement of the one before: it fills the places that are empty or
 //! on retired nodes, obeys new pins, parts replicas that need no longer share a machine, and then evens out leaders and replicas a move at a time. So a
 //! change moves little more than it must. In order of importance, a group's replicas are in
-//! different regions, on different machines, and on the nodes least loaded for their weight.
+//! different regions, in different zones, on different machines, and on the nodes least loaded for their weight.
 //!
 //! A running cluster's data is where this code once said it should be. Any change to its answers
 //! is a change of format, and a test holds them still.
@@ -19,6 +19,9 @@ use meridian_model::{GroupId, GroupPlacement, NodeId, NodeInfo, Topology};
 use crate::ClusterFile;
 use load::Load;
 
+/// More than a group has replicas.
+const IN_ZONE: usize = 8;
+
 #[derive(Clone, Copy, PartialEq)]
 enum Duty {
     Leading,
@@ -31,6 +34,8 @@ struct Placer<'a> {
     topology: Topology,
     /// The active nodes of each region.
     active: Vec<Vec<NodeId>>,
+    /// How many each group is to have, in the epoch that is being placed.
+    replicas: usize,
     leading: Load,
     hosting: Load,
     pinned: BTreeMap<GroupId, NodeId>,
@@ -40,7 +45,9 @@ struct Placer<'a> {
 
 pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
     let nodes = cluster.nodes.iter().flat_map(|node| [Some(node.joined), node.retired]).flatten();
-    let epochs: BTreeSet<u32> = nodes.chain(cluster.pins.iter().map(|pin| pin.epoch)).collect();
+    let edits = cluster.edits.iter().filter(|it| it.moves_replicas()).map(|it| it.epoch);
+    let epochs: BTreeSet<u32> =
+        nodes.chain(edits).chain(cluster.pins.iter().map(|pin| pin.epoch)).collect();
     let mut placer = Placer::new(cluster);
     for epoch in epochs {
         let before: Vec<_> = placer.topology.placement.iter().map(|it| it.wanted.clone()).collect();
@@ -49,7 +56,9 @@ pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
         for (group, before) in placer.topology.placement.iter_mut().zip(before) {
             if epoch == 0 {
                 group.founders = group.wanted.clone();
-            } else if before.iter().any(|node| !group.wanted.contains(node)) {
+            } else if before.len() != group.wanted.len()
+                || before.iter().any(|node| !group.wanted.contains(node))
+            {
                 group.wanted_before.push((before.clone(), epoch));
                 group.epoch = epoch;
             }
@@ -94,6 +103,7 @@ impl<'a> Placer<'a> {
             let retired = node.retired.is_some();
             NodeInfo {
                 region: node.region,
+                zone: None,
                 machine,
                 lanes: node.lanes,
                 joined: node.joined,
@@ -105,6 +115,7 @@ impl<'a> Placer<'a> {
         let topology = Topology {
             epoch: cluster.epoch,
             sharding: cluster.sharding(),
+            regions: BTreeSet::from_iter(cluster.nodes.iter().map(|it| it.region)).len() as u32,
             nodes: nodes.collect(),
             placement: vec![GroupPlacement::default(); cluster.groups as usize],
             stripe: cluster.nodes.iter().filter(|node| node.joined == 0).count() as u32,
@@ -113,6 +124,7 @@ impl<'a> Placer<'a> {
             cluster,
             topology,
             active: Vec::new(),
+            replicas: 0,
             leading: Load::new(&cluster.nodes),
             hosting: Load::new(&cluster.nodes),
             pinned: BTreeMap::new(),
@@ -123,7 +135,15 @@ impl<'a> Placer<'a> {
     fn advance_to(&mut self, epoch: u32) {
         let cluster = self.cluster;
         let is_active = |node: NodeId| cluster.nodes[usize::from(node)].is_active_in(epoch);
-        self.active = vec![Vec::new(); cluster.regions as usize];
+        self.replicas = cluster.replicas_in(epoch) as usize;
+        let mut zones = BTreeMap::new();
+        for (node, info) in cluster.nodes.iter().zip(&mut self.topology.nodes) {
+            let next = zones.len() as u32;
+            info.zone = cluster
+                .zone_in(node, epoch)
+                .map(|it| *zones.entry((node.region, it)).or_insert(next));
+        }
+        self.active = vec![Vec::new(); cluster.region_count().into()];
         for (id, node) in (0..).zip(&cluster.nodes).filter(|&(id, _)| is_active(id)) {
             self.active[usize::from(node.region)].push(id);
         }
@@ -140,7 +160,9 @@ impl<'a> Placer<'a> {
             if !self.wanted(group).iter().all(|&node| is_active(node)) {
                 self.edit(group, |wanted| wanted.retain(|&node| is_active(node)));
             }
-            while let Some(surplus) = self.bunched_follower(group) {
+            while let Some(surplus) =
+                self.follower_too_many(group).or_else(|| self.bunched_follower(group))
+            {
                 self.edit(group, |wanted| wanted.retain(|&node| node != surplus));
             }
         }
@@ -148,7 +170,7 @@ impl<'a> Placer<'a> {
             self.choose_leader(group);
         }
         // A rank at a time, so that equal nodes are dealt to in turn and pair up the same way.
-        for rank in 1..=cluster.replicas as usize {
+        for rank in 1..=self.replicas {
             for group in 0..cluster.groups {
                 if self.wanted(group).len() < rank {
                     let node = self.best_follower(group);
@@ -196,6 +218,15 @@ impl<'a> Placer<'a> {
         }
     }
 
+    /// The one that the group can best do without, if it is to have fewer.
+    fn follower_too_many(&self, group: GroupId) -> Option<NodeId> {
+        let wanted = Some(self.wanted(group)).filter(|it| it.len() > self.replicas)?;
+        wanted[1..].iter().copied().max_by_key(|&node| {
+            let in_region = self.in_region(group, self.info(node).region.into());
+            (in_region, self.crowding(group, node, node), self.hosting.share_if_removed(node))
+        })
+    }
+
     /// A follower that is in its region only because another region had too few nodes at the time.
     fn bunched_follower(&self, group: GroupId) -> Option<NodeId> {
         let fewest = self.in_region(group, self.emptiest_region(group)?);
@@ -207,7 +238,7 @@ impl<'a> Placer<'a> {
             .find(|&node| self.in_region(group, self.info(node).region.into()) > fewest + 1)
     }
 
-    /// A follower that shares a machine only because there was no other at the time, and the node of
+    /// A follower that shares a zone or machine only because there was no other at the time, and the node of
     /// its region to which it should go. Every such move lowers the group's crowding, so the moves end.
     fn move_off_shared_machine(&self, group: GroupId) -> Option<(NodeId, NodeId)> {
         let wanted = self.wanted(group);
@@ -278,10 +309,15 @@ impl<'a> Placer<'a> {
         self.topology.placement[group as usize].wanted = wanted;
     }
 
-    /// How many of `group`'s replicas, `except` one, are on `node`'s machine.
+    /// How many of `group`'s replicas, `except` one, are on `node`'s machine. One in its zone outweighs them all.
     fn crowding(&self, group: GroupId, node: NodeId, except: NodeId) -> usize {
         let others = self.wanted(group).iter().filter(|&&other| other != except);
-        others.filter(|&&other| self.info(other).machine == self.info(node).machine).count()
+        let (machine, it) = (self.info(node).machine, self.info(node));
+        let weight = |other: &NodeInfo| {
+            usize::from(other.machine == machine)
+                + IN_ZONE * usize::from(other.shares_a_zone_with(it))
+        };
+        others.map(|&other| weight(self.info(other))).sum()
     }
 
     fn choose_leader(&mut self, group: GroupId) {
@@ -304,9 +340,14 @@ impl<'a> Placer<'a> {
         let wanted = self.wanted(group);
         let likeness = |&other: &NodeId| {
             let (a, b) = (self.info(other), self.info(node));
-            Reverse((other == node, a.machine == b.machine, a.region == b.region))
+            Reverse((
+                other == node,
+                a.machine == b.machine,
+                a.shares_a_zone_with(b),
+                a.region == b.region,
+            ))
         };
-        let full = wanted.len() == self.cluster.replicas as usize;
+        let full = wanted.len() == self.replicas;
         let leaving = if full { wanted.iter().copied().min_by_key(likeness) } else { Some(node) };
         self.edit(group, |wanted| {
             wanted.retain(|&other| Some(other) != leaving);

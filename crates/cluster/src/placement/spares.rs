@@ -6,9 +6,9 @@ use meridian_model::{GroupId, NodeId, scatter};
 use super::Placer;
 
 impl Placer<'_> {
-    /// In each region of the group there are enough for a minority of its replicas, and one more.
+    /// In each region of the group there are enough for a minority of its replicas, and one more. The first are in their zones.
     pub(super) fn choose_spares(&mut self, group: GroupId) {
-        let (wanted, enough) = (self.wanted(group), self.cluster.replicas as usize / 2 + 1);
+        let (wanted, enough) = (self.wanted(group), self.replicas / 2 + 1);
         let before = &self.topology.placement[group as usize].spares;
         let mut spares: Vec<NodeId> = Vec::new();
         for (region, active) in (0..).zip(&self.active) {
@@ -18,14 +18,26 @@ impl Placer<'_> {
             let kept = before.iter().filter(|node| active.binary_search(node).is_ok());
             // From a place of the group's own, so that a dead node's groups scatter.
             let (tail, head) = active.split_at(scatter(group.into()) as usize % active.len());
-            let first = spares.len();
-            for &node in kept.chain(head).chain(tail) {
-                let machine = self.info(node).machine;
-                if wanted.iter().chain(&spares).all(|&it| self.info(it).machine != machine) {
-                    spares.push(node);
+            let (first, candidates) = (spares.len(), kept.chain(head).chain(tail).copied());
+            let is_free = |node: NodeId, spares: &[NodeId]| {
+                wanted
+                    .iter()
+                    .chain(spares)
+                    .all(|&it| self.info(it).machine != self.info(node).machine)
+            };
+            for replica in wanted.iter().map(|&it| self.info(it)).filter(|it| it.zone.is_some()) {
+                let is_near = |&it: &NodeId| self.info(it).shares_a_zone_with(replica);
+                if !spares.iter().any(is_near) {
+                    spares.extend(
+                        candidates.clone().filter(is_near).find(|&it| is_free(it, &spares)),
+                    );
                 }
-                if spares.len() == first + enough {
+            }
+            for node in candidates {
+                if spares.len() >= first + enough {
                     break;
+                } else if is_free(node, &spares) {
+                    spares.push(node);
                 }
             }
         }

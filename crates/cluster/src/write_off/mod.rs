@@ -54,6 +54,8 @@ pub struct Replica {
     pub applied: (u64, u64),
     /// Empty while it has no copy of the group.
     pub voters: Vec<NodeId>,
+    /// How many replicas its log wants, if it says.
+    pub count: Option<u32>,
     pub has_learners: bool,
     pub waiting_for: Vec<NodeId>,
     pub view: u64,
@@ -70,6 +72,10 @@ pub struct Replica {
 }
 
 impl Replica {
+    fn quorums(&self, file: &ClusterFile) -> meridian_model::Quorums {
+        meridian_model::Quorums::of(self.count.unwrap_or(file.replicas) as usize)
+    }
+
     pub fn has_copy(&self) -> bool {
         !self.is_damaged && !self.voters.is_empty()
     }

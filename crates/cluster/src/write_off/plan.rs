@@ -78,7 +78,7 @@ impl Request {
         self.groups(answers).any(|(_, replicas)| match replicas.iter().find(|it| it.leads) {
             Some(leader) => {
                 let left = leader.voters.iter().filter(|it| !self.lost.contains(it));
-                !file.quorums().is_quorum(left.count(), leader.voters.len())
+                !leader.quorums(file).is_quorum(left.count(), leader.voters.len())
             }
             None => replicas.iter().any(|it| it.has_copy() && !it.is_stalled),
         })
@@ -200,11 +200,11 @@ pub(super) fn loss_of(
         || best.voters.iter().any(|&node| survivors.iter().all(|it| it.node != node));
     let voters = survivors.iter().filter(|it| best.voters.contains(&it.node) && !it.is_refilling);
     let voters = voters.filter(|it| !(is_any_copy_missing && was_written_off(it)));
-    let has_dropped_one = best.voters.len() + 1 == file.replicas as usize
+    let has_dropped_one = best.voters.len() + 1 == best.quorums(file).wanted()
         && generation_of(best.log.0) == 0
         && survivors.iter().all(|it| !it.has_learners || it.applied < best.applied);
     let is_majority = |count: usize| {
-        file.quorums().meets_every_quorum(count, best.voters.len())
+        best.quorums(file).meets_every_quorum(count, best.voters.len())
             || has_dropped_one && 2 * count == best.voters.len()
     };
     // Or on a survivor that has since come back on an old disk.
@@ -222,7 +222,7 @@ pub(super) fn loss_of(
     };
     let may_differ = survivors.iter().all(|it| !it.leads)
         && survivors.iter().any(|it| survivors.iter().any(|other| ignores(it, other)));
-    if may_differ && file.quorums().is_even() {
+    if may_differ && best.quorums(file).is_even() {
         Loss::Unreplicated
     } else if 2 * intact > best.voters.len() {
         Loss::IfItRanUnheard

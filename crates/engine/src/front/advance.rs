@@ -27,8 +27,8 @@ pub struct Advance {
 impl Advance {
     #[inline]
     pub fn commit_took(&mut self, lane: &Lane, took: Span) {
-        let batches_overlap = lane.turn.config.topology.sharding.regions > 1
-            || lane.turn.batching.starts_twice_a_period();
+        let batches_overlap =
+            lane.turn.config.topology.regions > 1 || lane.turn.batching.starts_twice_a_period();
         let lingers = if batches_overlap { LINGERS_IF_BATCHES_OVERLAP } else { LINGERS_MAX };
         let (old, new) = (self.commit, took.min(lane.turn.batching.period.linger() * lingers));
         self.commit = Span::from_nanos(old.as_nanos() + (new.as_nanos() - old.as_nanos()) / MEMORY);

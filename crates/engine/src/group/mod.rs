@@ -596,6 +596,7 @@ impl<B: Book> Group<B> {
             is_removed: replica.is_removed(lane.view()),
             lost_voter: replica.lost_voter(lane.view()),
             logged_epoch: replica.members.epoch,
+            logged_count: replica.count(),
             waiting_for: replica.waiting_for(lane.view()),
             view: replica.view,
             ruling: replica.ruling,

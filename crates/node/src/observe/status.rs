@@ -392,6 +392,7 @@ fn group_status(
         refuses_release: group.refuses_release,
         lost_voter: group.lost_voter.map(Into::into),
         logged_epoch: group.logged_epoch,
+        logged_count: Some(group.logged_count as u32),
         disputed: group.is_disputed,
         lacks_disk_room: group.lacks_disk_room,
         breach: breach.or(group.disagreement.map(|it| it.to_string())).unwrap_or_default(),

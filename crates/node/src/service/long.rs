@@ -228,7 +228,7 @@ impl LongReads {
         thread: Handle,
     ) -> Self {
         // Across regions a page spends nearly all its time in flight, so more are needed.
-        let per_node = if cluster.regions > 1 { 16 } else { 3 };
+        let per_node = if cluster.active_regions().len() > 1 { 16 } else { 3 };
         let pages_at_once = (per_node * cluster.nodes.len()).min(PAGES_AT_ONCE);
         let readers = Default::default();
         Self {

@@ -166,6 +166,8 @@ pub struct GroupStatus {
     pub lost_voter: Option<NodeId>,
     /// The epoch of the cluster file that its log follows. A start asks every node that was listed since.
     pub logged_epoch: u32,
+    /// How many replicas its log wants, which follows the cluster file a step at a time.
+    pub logged_count: usize,
     /// The silent peers that keep it from rejoining, or its group from having a majority.
     /// Its own node, if its masters know of a newer cluster file or are yet to say.
     pub waiting_for: Vec<NodeId>,

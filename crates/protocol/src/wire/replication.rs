@@ -28,7 +28,7 @@ impl ReplicaId {
 }
 
 /// The membership as of the entry `changed_at`.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Members {
     pub changed_at: u64,
     /// That entry's term.
@@ -42,6 +42,48 @@ pub struct Members {
     pub left: Vec<NodeId>,
     /// No later change goes by a cluster file that is older than this.
     pub epoch: u32,
+    /// How many replicas the quorums go by, or 0 for as many as founded the group. See [`Members::count_or`].
+    pub count: u8,
+}
+
+/// The count is saved as the highest byte of the epoch, which no epoch reaches. So earlier releases' checkpoints have 0.
+const COUNT_SHIFT: u32 = 24;
+
+impl BorshSerialize for Members {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let Self { changed_at, changed_in, voters, learners, written_off, stand_ins, left, .. } =
+            self;
+        let last = self.epoch | u32::from(self.count) << COUNT_SHIFT;
+        (changed_at, changed_in, voters, learners, written_off, stand_ins, left, last)
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Members {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (changed_at, changed_in, voters, learners, written_off, stand_ins, left, last): (
+            _,
+            _,
+            _,
+            _,
+            _,
+            _,
+            _,
+            u32,
+        ) = BorshDeserialize::deserialize_reader(reader)?;
+        let (epoch, count) = (last % (1 << COUNT_SHIFT), (last >> COUNT_SHIFT) as u8);
+        Ok(Self {
+            changed_at,
+            changed_in,
+            voters,
+            learners,
+            written_off,
+            stand_ins,
+            left,
+            epoch,
+            count,
+        })
+    }
 }
 
 /// A member that was added on a spare, to take the place of a voter that had long been silent.
@@ -68,6 +110,11 @@ impl Cutoff {
 }
 
 impl Members {
+    /// The voters are so many, or one more or fewer. It follows the cluster file's number, a step at a time.
+    pub fn count_or(&self, founders: usize) -> usize {
+        if self.count == 0 { founders } else { self.count.into() }
+    }
+
     pub fn all(&self) -> impl Iterator<Item = ReplicaId> {
         self.voters.iter().chain(&self.learners).copied()
     }

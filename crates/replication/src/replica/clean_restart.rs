@@ -36,7 +36,7 @@ impl Replica {
         let backers = self.backers(lane).count();
         let count = backers + usize::from(voters.contains(&self.id));
         // A sole voter is a majority by itself, and that shows nothing.
-        backers > 0 && self.quorums.is_quorum(count, voters.len())
+        backers > 0 && self.known_quorums().is_quorum(count, voters.len())
             || !lane.turn.keeps(Safeguard::Backers)
     }
 

@@ -75,7 +75,7 @@ impl Replica {
                 && self.silence_of(lane, node) <= self.drop_after(lane)
         };
         // Also once it is back, since the clocks may need us to end its exclusion.
-        if self.members.voters.len() < self.wanted_nodes(lane).len()
+        if self.members.voters.len() < self.count()
             && self.wanted_nodes(lane).iter().any(may_return)
         {
             self.clean_stop.lingers_until = first + timing::STOP_DELAY_MAX;

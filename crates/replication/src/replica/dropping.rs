@@ -24,12 +24,12 @@ impl Replica {
     /// Whether a silent voter is dropped with no other ready to take its place. In an even group that would leave the
     /// quorum as it is, and the voter could not help when it returns.
     pub(super) fn drops_silent_voters(&self) -> bool {
-        !self.quorums.is_even() || self.members.voters.len() > self.quorums.wanted()
+        !self.quorums().is_even() || self.members.voters.len() > self.quorums().wanted()
     }
 
     /// Whether this voter of an even group has been silent for so long that an odd one would have dropped it.
     pub(super) fn is_given_up(&self, lane: View, voter: ReplicaId) -> bool {
-        self.quorums.is_even() && self.silence_of(lane, voter.node()) > self.drop_after(lane)
+        self.quorums().is_even() && self.silence_of(lane, voter.node()) > self.drop_after(lane)
     }
 
     /// Whether no move is under way: the voters are the wanted nodes, but for a minority that has been dropped, and
@@ -38,7 +38,8 @@ impl Replica {
         let wanted = self.wanted_nodes(lane);
         let votes = |node: &&NodeId| members.voters.iter().any(|it| it.node() == **node);
         let belongs = |it: &ReplicaId| wanted.contains(&it.node()) || members.was_stand_in(*it);
-        members.voters.iter().all(belongs)
+        members.count_or(self.founders) == wanted.len()
+            && members.voters.iter().all(belongs)
             && wanted.iter().all(|node| votes(&node) || members.left.contains(node))
             && 2 * wanted.iter().filter(votes).count() > wanted.len()
     }
@@ -81,7 +82,7 @@ impl Replica {
         let rest = self.electorate().filter(|&it| it != member);
         let live = rest.filter(|&it| it == self.id || self.is_caught_up(lane, it)).count();
         self.members.learners.contains(&member)
-            || self.quorums.is_quorum(live, self.members.voters.len() - 1)
+            || self.quorums().is_quorum(live, self.members.voters.len() - 1)
                 && self.can_do_without(lane, member)
     }
 
@@ -94,9 +95,8 @@ impl Replica {
             false => self.members.was_stand_in(it),
         };
         let (count, stand_ins) = (rest.clone().count(), rest.filter(may_stand_in).count());
-        count >= self.quorums.fewest_voters()
-            && (2 * (count - stand_ins) > self.wanted_nodes(lane).len()
-                || !lane.turn.keeps(Safeguard::FewStandIns))
+        count >= self.quorums().fewest_voters()
+            && (2 * (count - stand_ins) > self.count() || !lane.turn.keeps(Safeguard::FewStandIns))
     }
 
     /// Whether removing this member leaves the quorum as large as it is. Only then can a quorum of the voters before
@@ -104,7 +104,7 @@ impl Replica {
     pub(super) fn quorum_stays_without(&self, member: ReplicaId) -> bool {
         let voters = &self.members.voters;
         voters.contains(&member)
-            && self.quorums.size(voters.len() - 1) == self.quorums.size(voters.len())
+            && self.quorums().size(voters.len() - 1) == self.quorums().size(voters.len())
     }
 
     /// The voter that an undecided entry of our log drops in that way.

@@ -75,7 +75,7 @@ impl Replica {
     fn may_keep_word(&self, saved: LogEnd, theirs: &Incarnations) -> bool {
         let is_known = |it: ReplicaId| theirs.of(it.0) >= self.crash_vector.incarnations.of(it.0);
         self.raft.raft.raft_log.match_term(saved.index, saved.term)
-            && (!self.quorums.is_even() || self.electorate().all(is_known))
+            && (!self.quorums().is_even() || self.electorate().all(is_known))
     }
 
     pub(super) fn advance_early_commit(&mut self, lane: &mut Context) {
@@ -95,20 +95,20 @@ impl Replica {
 
     fn announce_saved(&mut self, lane: &mut Context) {
         let raft = &self.raft.raft;
-        let others_needed = self.quorums.size(self.members.voters.len()).saturating_sub(2);
+        let others_needed = self.quorums().size(self.members.voters.len()).saturating_sub(2);
         // Our own neighbours answer long before a far follower has the entry.
         let matched = |it: ReplicaId| raft.prs().get(it.0).map_or(0, |it| it.matched);
         let mut near = Few::from_iter(self.neighbours_of(lane.view(), self.id).map(matched));
         near.sort_unstable();
         let counted = &near[near.len().saturating_sub(others_needed)..];
         let index = counted.iter().copied().fold(raft.raft_log.persisted, u64::min);
-        if index <= self.early_commit.announced && self.quorums.is_even() {
+        if index <= self.early_commit.announced && self.quorums().is_even() {
             return;
         }
         self.early_commit.announced = self.early_commit.announced.max(index);
         let (saved, lacking) = (LogEnd { term: raft.term, index }, others_needed - counted.len());
         // While the voters are changing, only the leader knows who counts.
-        if others_needed > 0 && !self.quorums.is_even()
+        if others_needed > 0 && !self.quorums().is_even()
             || raft.has_pending_conf()
             || !raft.raft_log.match_term(saved.index, saved.term)
         {

@@ -386,7 +386,7 @@ impl Replica {
         let mut waits: Few<_> =
             self.electorate().filter(may_help).filter_map(vitals_of).map(|it| it.writes).collect();
         waits.sort_unstable();
-        let slowest = self.quorums.size(self.electorate().count()) - 1;
+        let slowest = self.quorums().size(self.electorate().count()) - 1;
         let wait = waits.get(slowest).map_or(Span::ZERO, |&it| it.into());
         (wait - timing::DISK_SLOW).max(Span::ZERO)
     }

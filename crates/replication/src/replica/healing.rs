@@ -88,7 +88,7 @@ impl Replica {
         let is_draining = members.voters.iter().any(|it| lane.turn.is_retired(it.node()));
         let is_vacant = |&node: &NodeId| {
             let lacks_room = self.lacks_room(lane, node);
-            let places = wanted.len() + usize::from(is_draining && members.left.contains(&node));
+            let places = self.count() + usize::from(is_draining && members.left.contains(&node));
             self.present_voters(lane).count() < places
                 && self.present_voters(lane).all(|it| it.node() != node)
                 && (lacks_room || self.silence_of(lane, node) > silence)
@@ -142,7 +142,7 @@ impl Replica {
     fn voter_in_the_way_of(&self, lane: View, stand_in: ReplicaId) -> Option<ReplicaId> {
         let region = |it: ReplicaId| lane.turn.region_of(it.node());
         let gone = self.electorate().filter(|&it| self.is_given_up(lane, it));
-        gone.filter(|_| self.members.voters.len() >= self.quorums.wanted())
+        gone.filter(|_| self.members.voters.len() >= self.quorums().wanted())
             .min_by_key(|&it| (!self.is_stand_in(lane, it), region(it) != region(stand_in)))
             .or_else(|| self.full_voter(lane))
     }
@@ -189,7 +189,7 @@ impl Replica {
 
     /// With one stand-in too many, the next voter to go must be one, whatever the file says by then.
     pub(super) fn may_go_first(&self, lane: View, voter: ReplicaId) -> bool {
-        2 * self.voting_stand_ins(lane).count() < self.wanted_nodes(lane).len()
+        2 * self.voting_stand_ins(lane).count() < self.count()
             || self.is_stand_in(lane, voter)
             || !lane.turn.keeps(Safeguard::FewStandIns)
     }
@@ -198,10 +198,9 @@ impl Replica {
     fn may_relieve(&self, lane: View) -> bool {
         let stand_ins = self.present_stand_ins(lane).count() + 1;
         let full = self.full_voter(lane);
-        self.members.voters.len() >= self.quorums.fewest_voters()
+        self.members.voters.len() >= self.quorums().fewest_voters()
             && self.is_quorum(self.present_voters(lane).count())
-            && (2 * stand_ins < self.wanted_nodes(lane).len()
-                || !lane.turn.keeps(Safeguard::FewStandIns))
+            && (2 * stand_ins < self.count() || !lane.turn.keeps(Safeguard::FewStandIns))
             && self
                 .present_voters(lane)
                 .all(|it| it == self.id || Some(it) == full || self.is_caught_up(lane, it))
@@ -287,7 +286,8 @@ impl Replica {
         }
     }
 
-    /// Those in the lost voter's region, on machines that have no replica of the group.
+    /// Those in the lost voter's region, on machines that have no replica of the group. Until it has been silent for
+    /// twice the time, only those whose zones have the fewest.
     fn fitting_spares(&self, lane: View, lost: NodeId) -> Vec<NodeId> {
         let machine =
             |it: NodeId| Some(lane.turn.config.topology.nodes.get(usize::from(it))?.machine);
@@ -295,7 +295,19 @@ impl Replica {
             lane.turn.region_of(spare) == lane.turn.region_of(lost)
                 && self.members.all().all(|member| machine(member.node()) != machine(spare))
         };
-        self.spares(lane).iter().copied().filter(fits).collect()
+        let nodes = &lane.turn.config.topology.nodes;
+        let in_its_zone = |&spare: &NodeId| {
+            let voters =
+                self.present_voters(lane).filter_map(|it| nodes.get(usize::from(it.node())));
+            voters.filter(|it| it.shares_a_zone_with(&nodes[usize::from(spare)])).count()
+        };
+        let mut spares = Vec::from_iter(self.spares(lane).iter().copied().filter(fits));
+        if lane.turn.config.limits.heal_after.is_some_and(|it| self.silence_of(lane, lost) < it * 2)
+        {
+            let fewest = spares.iter().map(in_its_zone).min();
+            spares.retain(|it| Some(in_its_zone(it)) == fewest);
+        }
+        spares
     }
 
     pub fn has_room(&mut self, lane: View, spare: NodeId) {

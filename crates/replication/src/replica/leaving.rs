@@ -62,8 +62,10 @@ impl Replica {
             let report = self.answers.report_of(voter, lane.turn.now);
             report.is_some_and(|report| report.has_rejoined && self.is_made_redundant_by(report))
         };
-        let is_whole =
-            || members.voters.len() >= wanted.len() && members.voters.iter().all(is_well);
+        let is_whole = || {
+            members.voters.len() >= wanted.len().max(members.count_or(self.founders))
+                && members.voters.iter().all(is_well)
+        };
         if self.has_withdrawn() && self.is_left_behind_by(members) && !self.most_have(lane, members)
         {
             return false;
@@ -72,7 +74,7 @@ impl Replica {
         // One of two voters has no leader to vouch for it, but then the other has every commit.
         // So it is in an even group that has no quorum without it.
         let is_needed = self.known_members().voters.len() == 2
-            || self.quorums.is_even() && self.lacks_a_quorum_of_rejoined(lane);
+            || self.known_quorums().is_even() && self.lacks_a_quorum_of_rejoined(lane);
         let can_be_refilled = is_needed && self.every_quorum_has_one_rejoined();
         if self.has_withdrawn() && (self.is_given_up_by(members) || can_be_refilled) {
             return true;
@@ -90,7 +92,9 @@ impl Replica {
         let voters = &self.known_members().voters;
         let reports = voters.iter().filter_map(|&it| self.answers.report_of(it, lane.turn.now));
         self.has_long_lacked_leader(lane)
-            && !self.quorums.is_quorum(reports.filter(|it| it.has_rejoined).count(), voters.len())
+            && !self
+                .known_quorums()
+                .is_quorum(reports.filter(|it| it.has_rejoined).count(), voters.len())
     }
 
     /// Whether our files must move aside. A new learner's copy may be from before the write-off too, and a

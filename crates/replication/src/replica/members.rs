@@ -3,12 +3,17 @@
 //! otherwise: a replica that has lost its disk stays one, and is filled again.
 //!
 //! A move promotes a learner and then removes a voter, so the voters are the configured number or one
-//! more, or one less after a drop. Every commit is on a majority of that number: see [`Quorums`](meridian_model::Quorums).
+//! more, or one less after a drop. Every commit is on a majority of that number: see [`Quorums`].
+//!
+//! That number is the *count* in the log. If the file wants another, an entry raises it by one when there is a voter too many,
+//! or lowers it by one when there is none. A move then goes on by the new count: see `models/replica_count.pml`.
 //!
 //! The log also says which epoch of the file the group follows, and no leader goes by an older one. That
 //! tells a replica which nodes it need not ask when it starts: see `search`.
 
-use meridian_model::{GroupPlacement, NodeId};
+use std::cmp::Ordering;
+
+use meridian_model::{GroupPlacement, NodeId, Quorums};
 use meridian_protocol::ports::Safeguard;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
@@ -24,6 +29,10 @@ use crate::{Context, View};
 
 /// The change that names no replica logs the epoch of the leader's file.
 const LOG_THE_EPOCH: (ConfChangeType, ReplicaId) = (ConfChangeType::AddNode, ReplicaId(INVALID_ID));
+
+/// The learner that is no replica stands for the next count.
+const LOG_THE_COUNT: (ConfChangeType, ReplicaId) =
+    (ConfChangeType::AddLearnerNode, ReplicaId(INVALID_ID));
 
 /// The members that a leader knows to be recovering, and the entry that is to vouch for each.
 #[derive(Default)]
@@ -53,9 +62,28 @@ impl Replica {
         self.members.voters.iter().copied()
     }
 
+    /// How many replicas the entries that we have applied want.
+    pub fn count(&self) -> usize {
+        self.members.count_or(self.founders)
+    }
+
+    /// By the entries that we have applied.
+    pub(super) fn quorums(&self) -> Quorums {
+        Quorums::of(self.count())
+    }
+
+    pub(super) fn quorums_of(&self, members: &Members) -> Quorums {
+        Quorums::of(members.count_or(self.founders))
+    }
+
+    /// By the newest members that we have heard of since our start.
+    pub(super) fn known_quorums(&self) -> Quorums {
+        self.quorums_of(self.known_members())
+    }
+
     /// Whether so many of the voters can commit or elect.
     pub fn is_quorum(&self, count: usize) -> bool {
-        self.quorums.is_quorum(count, self.members.voters.len())
+        self.quorums().is_quorum(count, self.members.voters.len())
     }
 
     pub(super) fn is_sole_voter(&self) -> bool {
@@ -85,7 +113,7 @@ impl Replica {
     pub(super) fn apply_change(&mut self, entry: &Entry) {
         let change = change_in(entry);
         let (kind, replica) = (change.change_type, ReplicaId(change.node_id));
-        let members = &mut self.members;
+        let (quorums, members) = (self.quorums(), &mut self.members);
         (members.changed_at, members.changed_in) = (entry.index, entry.term);
         members.voters.retain(|&voter| voter != replica);
         members.learners.retain(|&learner| learner != replica);
@@ -93,9 +121,14 @@ impl Replica {
             _ if (kind, replica) == LOG_THE_EPOCH => {
                 members.epoch = borsh::from_slice(&change.context).unwrap_or(members.epoch);
             }
+            _ if (kind, replica) == LOG_THE_COUNT => {
+                members.count = borsh::from_slice(&change.context).unwrap_or(members.count);
+                self.raft.raft.mut_prs().quorum_of =
+                    Quorums::of(members.count_or(self.founders)).rule();
+            }
             _ if (kind, replica) == BEGIN_GENERATION => {
                 if let Ok(generation) = borsh::from_slice::<NewGeneration>(&change.context) {
-                    generation.apply_to(members, self.quorums);
+                    generation.apply_to(members, quorums);
                 }
             }
             ConfChangeType::AddNode => {
@@ -158,7 +191,7 @@ impl Replica {
     pub fn vacant(&mut self, lane: &mut Context, replica: ReplicaId) {
         let voters = &self.members.voters;
         let is_only_peer = *voters == [self.id, replica] || *voters == [replica, self.id];
-        let may_be_needed = self.quorums.is_even()
+        let may_be_needed = self.quorums_of(self.newest_members(lane.view())).is_even()
             && self.leader().is_none()
             && self.newest_members(lane.view()).voters.contains(&replica);
         if self.leads() && self.members.all().any(|member| member == replica)
@@ -217,12 +250,15 @@ impl Replica {
                 return Some(LOG_THE_EPOCH);
             }
             // The wait may be long. To undo a drop needs no new file if the logged one wants the same nodes.
-            let may_refill = self.members.voters.len() < wanted.len()
+            let may_refill = self.members.voters.len() < self.count()
                 && wanted_before.iter().all(|it| it.1 <= self.members.epoch)
                 && self.most_voters(lane.view(), |it| it.wanted == *wanted);
             lane.replication.take_census(lane.turn, lane.peers, self.group);
             self.poll(lane);
             return self.next_for_a_wanted_node(lane.view()).filter(|_| may_refill);
+        }
+        if self.next_count(lane.view()).is_some() {
+            return Some(LOG_THE_COUNT);
         }
         if let Some(replica) = self.surplus(lane.view()) {
             let rest =
@@ -241,6 +277,19 @@ impl Replica {
         Some(change)
     }
 
+    /// The step towards the file's number of replicas, if the voters that are alive can take it now.
+    fn next_count(&self, lane: View) -> Option<usize> {
+        let (count, voters) = (self.count(), self.members.voters.len());
+        let stand_ins = self.electorate().filter(|&it| self.is_stand_in(lane, it)).count();
+        let next = match self.wanted_nodes(lane).len().cmp(&count) {
+            Ordering::Greater if voters > count && 2 * stand_ins <= count => count + 1,
+            Ordering::Less if voters <= count => count - 1,
+            _ => return None,
+        };
+        let live = self.electorate().filter(|&it| it == self.id || self.is_caught_up(lane, it));
+        Quorums::of(next).is_quorum(live.count(), voters).then_some(next)
+    }
+
     /// Until it has, a leader only drops members and takes them back.
     pub(super) fn has_logged_our_file(&self, lane: View, members: &Members) -> bool {
         members.epoch >= self.placement(lane).epoch
@@ -256,7 +305,7 @@ impl Replica {
     fn next_for_a_wanted_node(&self, lane: View) -> Option<(ConfChangeType, ReplicaId)> {
         let (members, wanted) = (&self.members, self.wanted_nodes(lane));
         let is_ready = |&&it: &&ReplicaId| {
-            members.voters.len() <= wanted.len()
+            members.voters.len() <= self.count()
                 && wanted.contains(&it.node())
                 && self.is_caught_up(lane, it)
                 && self.is_announced(lane, it)
@@ -273,7 +322,7 @@ impl Replica {
     /// A member that the file does not want, and that the group can do without.
     fn surplus(&self, lane: View) -> Option<ReplicaId> {
         let (members, wanted) = (&self.members, self.wanted_nodes(lane));
-        let is_one_too_many = members.voters.len() > wanted.len();
+        let is_one_too_many = members.voters.len() > self.count();
         let voters =
             members.voters.iter().filter(|&&it| is_one_too_many && self.may_go_first(lane, it));
         let learners = members.learners.iter().filter(|&&it| !self.is_needed(lane, it));
@@ -287,7 +336,7 @@ impl Replica {
         let removable = |replica: &ReplicaId| {
             let others = members.voters.iter().filter(|&voter| voter != replica);
             let live = others.filter(|&&voter| self.is_live(lane, voter)).count();
-            *replica != self.id && self.quorums.is_quorum(live, members.voters.len() - 1)
+            *replica != self.id && self.quorums().is_quorum(live, members.voters.len() - 1)
         };
         let is_needed_there = |replica: ReplicaId| {
             let is_near =
@@ -333,6 +382,11 @@ impl Replica {
                 change.context = borsh::to_vec(&epoch).expect("it encodes").into();
                 "logging the epoch of a cluster file that lists other nodes for the group"
             }
+            _ if (change_type, replica) == LOG_THE_COUNT => {
+                let count = self.next_count(lane.view()).expect("that was the next change");
+                change.context = vec![count as u8].into();
+                "changing the number of replicas by one"
+            }
             ConfChangeType::AddLearnerNode
                 if !self.wanted_nodes(lane.view()).contains(&replica.node()) =>
             {
@@ -361,9 +415,7 @@ impl Replica {
         let is_voter = self.members.voters.contains(&replica);
         let left = self.members.voters.len() - 1;
         assert!(
-            !is_voter
-                || 2 * left > self.wanted_nodes(lane.view()).len()
-                || !lane.turn.keeps(Safeguard::VoterFloor),
+            !is_voter || 2 * left > self.count() || !lane.turn.keeps(Safeguard::VoterFloor),
             "P1: a removal would leave group {} with {left} voters",
             self.group
         );

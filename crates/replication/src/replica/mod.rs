@@ -97,7 +97,8 @@ pub struct Replica {
     applied_checksum: u64,
     pub members: Members,
     /// By the number of replicas that is wanted, which the voters differ from while they change.
-    quorums: Quorums,
+    /// How many replicas the group began with.
+    founders: usize,
     unpersisted: VecDeque<Unpersisted>,
     state: State,
     /// The boot from which each recovering peer last polled us.
@@ -158,7 +159,7 @@ pub struct Replica {
 /// Builds Raft's state from a checkpoint and the log beside it. Returns too whether the log was of
 /// use. It is not if the checkpoint has overtaken it, and then it must be cleared on disk.
 fn restore(
-    (group, quorums): (GroupId, Quorums),
+    (group, founders): (GroupId, usize),
     reader: EntryReader,
     mut state: ReplicaState,
     base: &Base,
@@ -190,7 +191,7 @@ fn restore(
     log.note_checksum(at.index, base.checksum);
     let raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
     let mut raft = raft.expect("the configuration is valid");
-    raft.raft.mut_prs().quorum_of = quorums.rule();
+    raft.raft.mut_prs().quorum_of = Quorums::of(base.members.count_or(founders)).rule();
     (raft, !kept.is_empty())
 }
 
@@ -206,8 +207,8 @@ impl Replica {
     ) -> Self {
         let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
         let ReplicaState { rejoined_in, led, is_refilling, .. } = state;
-        let quorums = Quorums::of(lane.turn.config.topology.placement[group as usize].wanted.len());
-        let (raft, log_kept) = restore((group, quorums), reader, state, &base, entries);
+        let founders = lane.turn.config.topology.placement[group as usize].founders.len();
+        let (raft, log_kept) = restore((group, founders), reader, state, &base, entries);
         // An earlier replica's rounds and views may still be named by what is on its way here.
         let first = lane.turn.rng.random::<u64>() >> 1;
         let mut replica = Self {
@@ -218,7 +219,7 @@ impl Replica {
             applied: base.applied,
             applied_checksum: base.checksum,
             members: base.members,
-            quorums,
+            founders,
             unpersisted: VecDeque::new(),
             state: State::starting(Disk::MayBeOld),
             peer_starts: vec![],
@@ -279,7 +280,7 @@ impl Replica {
     /// Carries on from a copied checkpoint, which [`Replica::lacks`] has approved.
     pub fn jump_to(&mut self, lane: &mut Context, reader: EntryReader, base: Base) {
         self.raft =
-            restore((self.group, self.quorums), reader, self.saved_state(lane.view()), &base, &[])
+            restore((self.group, self.founders), reader, self.saved_state(lane.view()), &base, &[])
                 .0;
         (self.applied, self.members) = (base.applied, base.members);
         self.applied_checksum = base.checksum;
@@ -307,7 +308,7 @@ impl Replica {
     fn saved_state(&self, lane: View) -> ReplicaState {
         let raft = &self.raft.raft;
         // A write-off may leave too few voters to back a start.
-        let has_enough_voters = self.electorate().count() >= self.quorums.fewest_voters();
+        let has_enough_voters = self.electorate().count() >= self.quorums().fewest_voters();
         ReplicaState {
             replica: raft.id,
             term: raft.term,
@@ -422,7 +423,7 @@ impl Replica {
             // At once, because a tick may follow in this turn and find that no majority has answered.
             self.led_since = lane.turn.now;
         }
-        if kind == MessageType::MsgAppendResponse && self.leads() && self.quorums.is_even() {
+        if kind == MessageType::MsgAppendResponse && self.leads() && self.quorums().is_even() {
             self.advance_early_commit(lane);
         }
         self.check_caught_up(lane);

@@ -88,7 +88,9 @@ impl Replica {
             match (rejoin.differing.get(&voter.node()), report) {
                 (Some(&index), _) => Witness::Differs { index },
                 (None, None) => Witness::Silent,
-                (None, Some(it)) if it.copy == CopyState::Refilling && self.quorums.is_even() => {
+                (None, Some(it))
+                    if it.copy == CopyState::Refilling && self.known_quorums().is_even() =>
+                {
                     Witness::Silent
                 }
                 (None, Some(it)) if it.log.term > self.led => Witness::IsAhead,
@@ -99,7 +101,7 @@ impl Replica {
             }
         }));
         let committed = self.raft.raft.raft_log.committed;
-        if let Some(last) = last_possible_commit(self.quorums, &others, !rejoin.differing.is_empty())
+        if let Some(last) = last_possible_commit(self.known_quorums(), &others, !rejoin.differing.is_empty())
             && last < self.log_end().index
             // After a change of members, other voters would have decided.
             && (last <= committed || self.changes_up_to(last).is_empty())

@@ -203,7 +203,7 @@ impl Replica {
 
     pub fn has_no_copy(&mut self, lane: &mut Context, node: NodeId, answer: NoCopy) {
         let voter = self.known_members().voters.iter().find(|it| it.node() == node);
-        match voter.filter(|_| self.quorums.is_even()) {
+        match voter.filter(|_| self.known_quorums().is_even()) {
             // An empty disk is the oldest of all, and an even group bears one of those.
             Some(&from) => self.count_report(lane, answer.into_report_of(from)),
             None => {

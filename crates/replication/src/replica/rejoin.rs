@@ -16,7 +16,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::NodeId;
+use meridian_model::{NodeId, Quorums};
 use meridian_protocol::ports::{Incarnations, Safeguard};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{CopyState, LogEnd, Members, ReplicaId, ReplicaMessage, Report};
@@ -76,6 +76,11 @@ impl Replica {
         self.state.heard().map_or(&self.members, |rejoin| rejoin.members(&self.members))
     }
 
+    fn quorums_for_a_start(&self, lane: View) -> Quorums {
+        let (quorums, logged) = (self.known_quorums(), self.known_members().epoch);
+        quorums.outdated_if(!self.placement(lane).keeps_count(logged, quorums.wanted()))
+    }
+
     /// On what the peers have answered since our start. `None` once we have rejoined.
     fn verdict(&self, lane: View) -> Option<Verdict> {
         let (rejoin, now) = (self.state.heard()?, lane.turn.now);
@@ -95,7 +100,7 @@ impl Replica {
             may_lack_the_newest_file: lane.replication.may_lack_the_newest_file(lane.turn),
         };
         Some(verdict::judge(&Evidence {
-            quorums: self.quorums,
+            quorums: self.quorums_for_a_start(lane),
             voters,
             unsearched: if self.is_searching(lane) { self.unsearched(lane) } else { vec![] },
             census: self.needs_census(lane).then(census),
@@ -131,12 +136,13 @@ impl Replica {
     /// Whether the voters that have reported would do, if those are still the voters.
     fn has_enough_reports(&self, lane: View, rejoin: &Rejoin) -> bool {
         let voters = self.known_members().voters.len();
-        self.unreported(lane, rejoin).len() <= verdict::missing_max(self.quorums, voters)
+        self.unreported(lane, rejoin).len()
+            <= verdict::missing_max(self.quorums_for_a_start(lane), voters)
     }
 
     /// The nodes of the other voters that have yet to report.
     fn unreported(&self, lane: View, rejoin: &Rejoin) -> Vec<NodeId> {
-        verdict::missing(self.quorums, &self.words(lane, rejoin))
+        verdict::missing(self.known_quorums(), &self.words(lane, rejoin))
     }
 
     /// The voters whose reports may be from before another voter's start. One of them may have caught up
@@ -151,7 +157,7 @@ impl Replica {
 
     /// Otherwise either ours is good, and any recovery target will do, or all the others are.
     fn allows_two_bad_disks(&self, lane: View) -> bool {
-        self.wanted_nodes(lane).len() > 3
+        self.wanted_nodes(lane).len().max(self.known_quorums().wanted()) > 3
     }
 
     pub(super) fn voters_reports(&self) -> impl Iterator<Item = &Report> {
@@ -172,7 +178,7 @@ impl Replica {
     /// Whether so many voters have reported that they have rejoined. Half are enough, unless the voters may have changed.
     pub(super) fn every_quorum_has_one_rejoined(&self) -> bool {
         let (rejoined, voters) = (self.rejoined_voters(), self.known_members().voters.len());
-        self.quorums.meets_every_quorum(rejoined, voters)
+        self.known_quorums().meets_every_quorum(rejoined, voters)
             || rejoined > 0 && 2 * rejoined == voters && self.pending_changes().next().is_none()
     }
 
@@ -187,7 +193,7 @@ impl Replica {
     pub(super) fn needs_census(&self, lane: View) -> bool {
         let is_due = |it| self.has_enough_reports(lane, it) || self.has_long_lacked_leader(lane);
         self.state.heard().is_some_and(is_due)
-            && (!self.is_blank() || self.is_one_of_two() || self.quorums.is_even())
+            && (!self.is_blank() || self.is_one_of_two() || self.known_quorums().is_even())
             && self.may_all_be_old(lane)
             && lane.turn.keeps(Safeguard::AskWanted)
     }
@@ -197,7 +203,9 @@ impl Replica {
     pub(super) fn has_heard_most_voters(&self, lane: View) -> bool {
         let voters = self.known_members().voters.len();
         let heard = |rejoin| voters - self.unreported(lane, rejoin).len();
-        self.state.heard().is_some_and(|rejoin| self.quorums.is_quorum(heard(rejoin), voters))
+        self.state
+            .heard()
+            .is_some_and(|rejoin| self.known_quorums().is_quorum(heard(rejoin), voters))
     }
 
     pub(super) fn may_be_released(&self, lane: View) -> bool {
@@ -272,16 +280,17 @@ impl Replica {
         if self.leads() || leaderless <= timing::LEADERLESS {
             return false;
         }
-        let voters = &self.newest_members(lane).voters;
+        let members = self.newest_members(lane);
+        let (voters, quorums) = (&members.voters, self.quorums_of(members));
         let Some(dropped) = self.pending_drop().filter(|it| voters.contains(it)) else {
             let heard = voters.len().saturating_sub(self.silent_voters(lane).count());
-            return !self.quorums.is_quorum(heard, voters.len());
+            return !quorums.is_quorum(heard, voters.len());
         };
         let may_vote = |&&it: &&ReplicaId| {
             let report = self.answers.report_of(it, lane.turn.now);
             it != dropped && (it == self.id || report.is_some_and(|it| it.has_rejoined))
         };
-        !self.quorums.is_quorum(voters.iter().filter(may_vote).count(), voters.len() - 1)
+        !quorums.is_quorum(voters.iter().filter(may_vote).count(), voters.len() - 1)
     }
 
     pub(super) fn count_report(&mut self, lane: &mut Context, report: Report) {

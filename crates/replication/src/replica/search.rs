@@ -130,9 +130,9 @@ impl Replica {
         let is_wanted = |it: &ReplicaId| {
             self.known_members().voters.contains(it) && self.wanted_nodes(lane).contains(&it.node())
         };
-        self.quorums.is_even()
-            && !self.quorums.is_quorum(self.rejoined_voters(), voters)
-            && (!self.quorums.is_quorum(heard.filter(is_wanted).count(), voters)
+        self.known_quorums().is_even()
+            && !self.known_quorums().is_quorum(self.rejoined_voters(), voters)
+            && (!self.known_quorums().is_quorum(heard.filter(is_wanted).count(), voters)
                 || lane.replication.may_lack_the_newest_file(lane.turn))
     }
 

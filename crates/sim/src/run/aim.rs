@@ -99,7 +99,8 @@ impl Nemesis {
         let is_short = others.len() == voters || self.dice.percent(40);
         others.retain(|&it| it != insider && it != outsider);
         // No voters are known before the group's first commit.
-        let to_spare = voters.saturating_sub(world.shape.quorums().size(voters));
+        let to_spare = voters
+            .saturating_sub(world.quorums_of(&world.logs[group as usize].members).size(voters));
         let unasked = self.dice.some(&others, (to_spare + usize::from(is_short)).saturating_sub(1));
         let mut faults = sever(&[node], &unasked, false, length);
         let to = Vec::from_iter((outsider != node).then_some(outsider));

@@ -9,6 +9,18 @@ use crate::world::role_of;
 use crate::{World, oracle};
 
 impl World {
+    /// By the newest cluster file.
+    pub fn replicas_wanted(&self) -> u32 {
+        self.topology.placement[0].wanted.len() as u32
+    }
+
+    pub(crate) fn quorums_of(
+        &self,
+        members: &meridian_engine::probe::Members,
+    ) -> meridian_model::Quorums {
+        meridian_model::Quorums::of(members.count_or(self.shape.replicas as usize))
+    }
+
     /// What keeps the cluster from being at rest, if anything does. At rest each group is on its
     /// wanted nodes and no others, led by the first, with no Prepare open and the same books.
     pub fn unsettled(&self) -> Option<String> {
@@ -31,6 +43,7 @@ impl World {
                 wanted.contains(node)
                     && it.role == if *node == leader { Role::Leader } else { Role::Follower }
                     && it.voters.len() == wanted.len()
+                    && it.logged_count == wanted.len()
                     && it.voters.iter().all(|voter| wanted.contains(voter))
                     && it.learners.is_empty()
                     && it.open_prepares == 0

@@ -24,7 +24,7 @@ impl Damaged {
     fn would_count(&self, world: &World, node: NodeId, group: GroupId) -> bool {
         let log = &world.logs[group as usize];
         // One that was written off is replaced only when its group has all its voters again.
-        let is_short = log.members.voters.len() < world.shape.replicas as usize;
+        let is_short = log.members.voters.len() < world.quorums_of(&log.members).wanted();
         log.has_member_on(node)
             // A wanted node that has been dropped may hold the only announcement that a start would hear.
             || world.topology.placement[group as usize].wanted.contains(&node)
@@ -51,7 +51,8 @@ impl Damaged {
 
     fn has_slack(&self, world: &World, node: NodeId, group: GroupId) -> bool {
         let others = self.counted(world).filter(|&(other, of)| of == group && other != node);
-        others.count() < world.shape.quorums().old_disks_max()
+        others.count()
+            < if world.shape.is_recounted { 1 } else { world.shape.quorums().old_disks_max() }
     }
 
     pub fn none_counts(&self, world: &World) -> bool {

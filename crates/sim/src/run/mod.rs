@@ -75,6 +75,8 @@ const HEALING_EVERY: u64 = 6;
 const DROPPING_EVERY: u64 = 3;
 /// And one in so many a second cluster with the archive on.
 const ARCHIVE_EVERY: u64 = 12;
+/// And one in so many a second cluster whose number of replicas keeps changing.
+const RECOUNT_EVERY: u64 = 12;
 /// In one seed in so many, work takes time, frames take the relays, and the real client is used.
 /// The others do without, since every delay is slack in which a missing wait could hide.
 const HARDWARE_EVERY: u64 = 5;
@@ -110,6 +112,7 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
         _ if seed % HEALING_EVERY == 1 => run(Run::against_healing),
         _ if seed % DROPPING_EVERY == 2 => run(Run::against_dropping),
         _ if seed % ARCHIVE_EVERY == 10 => Some(run_archive(seed, options)),
+        _ if seed % RECOUNT_EVERY == 4 => run(Run::against_recounting),
         _ => None,
     };
     if let Some(second) = second {
@@ -121,6 +124,11 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
     }
     verdict.coverage.extend(time.coverage);
     verdict
+}
+
+/// Only that seed's cluster whose number of replicas changes.
+pub fn run_recounting(seed: u64, options: Options) -> Verdict {
+    run_ledger(Run::against_recounting, seed, options)
 }
 
 fn run_ledger(begin: impl Fn(u64, Options) -> Run, seed: u64, options: Options) -> Verdict {
@@ -174,6 +182,7 @@ pub struct Run {
     /// In as many others, one fault then stays.
     lasting: Option<Dice>,
     failing_archive: Option<Dice>,
+    recounting: Option<Dice>,
 }
 
 impl Run {
@@ -223,6 +232,35 @@ impl Run {
         Self::with(shape, dice, Nemesis::against_dropping, options)
     }
 
+    /// Amid the faults of one of those three.
+    fn against_recounting(seed: u64, options: Options) -> Self {
+        let mut dice = Dice::new(seed.rotate_left(12));
+        let mut shape = Shape {
+            nodes: 7,
+            is_recounted: true,
+            signals_restores: true,
+            ..Shape::draw(&mut dice)
+        };
+        shape.replicas = shape.replicas.max(3);
+        shape.limits.drop_after = dice.pick(&[secs(1), shape.limits.drop_after]);
+        shape.limits.heal_after = dice.pick(&[None, Some(secs(2))]);
+        let nemeses: [fn(Dice) -> Nemesis; 3] =
+            [Nemesis::against_membership, Nemesis::against_healing, Nemesis::against_dropping];
+        let (nemesis, recounting) = (dice.pick(&nemeses), Some(Dice::new(dice.seed())));
+        Self { recounting, ..Self::with(shape, dice, nemesis, options) }
+    }
+
+    fn recount(&mut self) {
+        let active = self.world.topology.nodes.iter().filter(|it| !it.retired).count() as u32;
+        if let Some(dice) = &mut self.recounting
+            && let count = dice.pick(&[3, 3, 4, 4, 5, 6, 7]).min(active)
+            && dice.percent(50)
+        {
+            self.world.count("changes of the number of replicas");
+            self.world.inject(crate::Fault::Replicas { count });
+        }
+    }
+
     fn with(shape: Shape, mut dice: Dice, nemesis: fn(Dice) -> Nemesis, options: Options) -> Self {
         let seed = dice.seed();
         let (keeps_marks, stock_masters) = (seed.is_multiple_of(3), seed.is_multiple_of(2));
@@ -237,6 +275,7 @@ impl Run {
             stepping: None,
             lasting: None,
             failing_archive: None,
+            recounting: None,
             dice,
             world,
         }
@@ -285,6 +324,7 @@ impl Run {
         for _ in 0..self.dice.between(4, 14) {
             self.slow_a_node();
             self.fail_the_archive();
+            self.recount();
             let spread = self.burst(self.world.now(), None);
             let into_it = self.dice.up_to(spread * 2);
             self.run_for(into_it)?;

@@ -458,7 +458,7 @@ impl Nemesis {
         let nodes = &world.topology.nodes;
         let info = &nodes[usize::from(node)];
         let others = || (0..).zip(nodes).filter(|&(id, it)| id != node && !it.retired);
-        let spare = others().count() >= world.shape.replicas as usize
+        let spare = others().count() >= world.replicas_wanted() as usize
             && others().any(|(_, it)| it.region == info.region)
             && others().any(|(_, one)| others().any(|(_, other)| one.machine != other.machine));
         let group = self.dice.below(world.shape.groups as usize) as GroupId;

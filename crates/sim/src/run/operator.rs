@@ -108,5 +108,5 @@ fn has_a_fit_majority(world: &World, is_damaged: IsDamaged, group: GroupId) -> b
             && !is_damaged(*node, group)
     };
     let fit = replicas(world, group).iter().filter(is_fit).count();
-    world.shape.quorums().is_quorum(fit, voters.len())
+    world.quorums_of(&log.members).is_quorum(fit, voters.len())
 }

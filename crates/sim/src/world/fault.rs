@@ -307,6 +307,10 @@ pub enum Fault {
     Revoke {
         node: NodeId,
     },
+    /// As `meridian replicas` does.
+    Replicas {
+        count: u32,
+    },
     Pin {
         group: GroupId,
         node: NodeId,
@@ -529,6 +533,11 @@ impl World {
                     token: None,
                     node,
                 });
+                self.publish_file();
+            }
+            Fault::Replicas { count } => {
+                let edit = meridian_cluster::Edit::new(meridian_cluster::REPLICAS, count);
+                self.file.edits.push(meridian_cluster::Edit { epoch: self.file.epoch + 1, ..edit });
                 self.publish_file();
             }
             Fault::Pin { group, node } => {

@@ -217,12 +217,8 @@ impl Watch<'_> {
                         }
                     }
                     let writer = (self.node, self.is_second_future());
-                    log.write(
-                        entry,
-                        tail.append(entry.index, entry.term),
-                        writer,
-                        self.world.shape.quorums(),
-                    )?;
+                    let quorums = self.world.quorums_of(&log.members);
+                    log.write(entry, tail.append(entry.index, entry.term), writer, quorums)?;
                 }
             }
             LogWrite::State(state) => {
@@ -286,7 +282,7 @@ impl Watch<'_> {
         let on_disks = disks.filter_map(|it| Some(ReplicaId(it.state(replica.group)?.replica)));
         let named = log.ever_members().filter(|it| lost.contains(&it.node())).chain(on_disks);
         log.written_off.extend(Vec::from_iter(named));
-        log.go_on_from(has, replica, self.world.shape.replicas as usize)
+        log.go_on_from(has, replica, self.world.quorums_of(replica.members).wanted())
     }
 
     fn applies(&mut self, log: &mut GroupLog, replica: &ReplicaView) -> Judgement {
@@ -311,7 +307,7 @@ impl Watch<'_> {
         if replays || !log.apply(replica)? {
             return Ok(());
         }
-        let (group, configured) = (replica.group, self.world.shape.replicas as usize);
+        let (group, configured) = (replica.group, self.world.quorums_of(replica.members).wanted());
         let members = || log.members.all().chain(replica.members.all());
         let mut nodes: Vec<_> = members().map(ReplicaId::node).collect();
         // Among the few that a write-off leaves, one that has been removed since may have counted.
@@ -354,7 +350,7 @@ impl Watch<'_> {
         let is_home = |node: &&NodeId| places().any(|it| it.homes().any(|home| home == **node));
         let (away, configured) = (
             voters.len() - voters.iter().filter(is_home).count(),
-            self.world.shape.replicas as usize,
+            self.world.quorums_of(&log.members).wanted(),
         );
         require!(
             away <= (configured - 1) / 2 + usize::from(voters.len() > configured),
@@ -379,7 +375,7 @@ impl Watch<'_> {
             let others =
                 log.members.voters.iter().map(|it| it.node()).filter(|&it| it != self.node);
             let holders = others.filter(|&it| self.ever_had(log, replica.group, it, had));
-            holders.count() >= self.world.shape.replicas as usize / 2
+            holders.count() >= self.world.quorums_of(&log.members).wanted() / 2
         };
         require!(
             had <= replica.log_end.index
@@ -403,7 +399,7 @@ impl Watch<'_> {
         if !is_damaged && disk.checkpoint_end(group).is_none() && !has_its_start() {
             return Ok(());
         }
-        let configured = self.world.shape.replicas as usize;
+        let configured = self.world.quorums_of(&log.members).wanted();
         let others_with = |index| -> Vec<_> {
             let others = self.world.node_ids().filter(|&it| it != self.node);
             others.filter(|&it| self.ever_had(log, group, it, index)).collect()
@@ -422,7 +418,7 @@ impl Watch<'_> {
         // Of two voters, the damaged one can only be refilled from the other. So it is beside a dead voter of four.
         let is_refilled = is_damaged
             && (log.members.voters.len() == 2 && !others.is_empty()
-                || self.world.shape.quorums().is_even() && others.len() >= configured / 2);
+                || self.world.quorums_of(&log.members).is_even() && others.len() >= configured / 2);
         require!(
             others.len() > configured / 2 || is_refilled || is_damaged && log.is_regrowing,
             Erasure,

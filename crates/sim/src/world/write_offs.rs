@@ -160,6 +160,7 @@ fn replica(node: NodeId, status: GroupStatus) -> Replica {
         log: (status.last_term, status.last_index),
         applied: (status.applied_term, status.applied_index),
         voters: status.voters,
+        count: Some(status.logged_count as u32),
         has_learners: !status.learners.is_empty(),
         waiting_for: status.waiting_for,
         view: status.view,

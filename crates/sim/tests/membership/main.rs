@@ -21,6 +21,7 @@ mod old_copies;
 mod operator;
 mod power_cuts;
 mod process_restarts;
+mod recounts;
 mod recovering_voters;
 mod removed_voter;
 mod replaced_replicas;

@@ -133,7 +133,7 @@ impl Watch {
             "limit_us": ERROR_BOUND_MAX.as_micros(),
             "latency_bounds_us": BOUNDS_MICROS,
             "nodes": shown.map(|(node, status)| node_view(node, status)).collect::<Vec<_>>(),
-            "clocks": (0..sharding.regions).filter_map(clock_of).collect::<Vec<_>>(),
+            "clocks": (0..sharding.regions.max(self.topology.regions)).filter_map(clock_of).collect::<Vec<_>>(),
             "masters_waiting": waiting,
             "groups": groups.collect::<Vec<_>>(),
         })

@@ -49,6 +49,7 @@ impl Scene {
 
     fn wanted_on(wanted: &[NodeId], voters: &[ReplicaId], learners: &[ReplicaId]) -> Self {
         let node = |machine| NodeInfo {
+            zone: None,
             region: 0,
             machine,
             lanes: 1,
@@ -59,6 +60,7 @@ impl Scene {
         };
         let (founders, wanted) = (vec![0, 1, 2], wanted.to_vec());
         let topology = Arc::new(Topology {
+            regions: 1,
             epoch: 1,
             sharding: Sharding { regions: 1, shards: 1, groups: 1 },
             nodes: (0..6).map(node).collect(),
