@@ -22,7 +22,7 @@ Raising the count before the voter is there fails too (`THE_COUNT_RISES_FIRST`).
 
 ## Zones
 A zone is a label, which outweighs the machine wherever placement compares two nodes. With no labels every answer is as before. An epoch can label a node that exists, so placement reads the labels as of each epoch.
-Each zone of a group has a spare. A stand-in goes where the group has fewest voters, and anywhere once the node has been silent for twice `heal_after_s`, since its whole zone may be down.
+Each zone of a group has a spare. A stand-in goes where the group has fewest voters, and anywhere once the search has taken `heal_after_s`, since its whole zone may be down.
 A zone with few nodes gets more than its share of the load. We chose that over a group with two voters in one zone.
 
 ## Regions

@@ -51,14 +51,26 @@ The argument has three parts.
 |---|---|
 | Who keeps the time? | Nobody. Voters send each other digests every 2 s, so each lane knows when it last heard the node. A change of leader does not begin the wait again. A restart of the leader does. |
 | What is silence? | No frame that [names a new one of ours](bugs/deaf-voter.md). A node with a hung disk or no clock is not healed: it has alerts of its own. |
-| Is it only this node? | The leader pings the region, and does nothing if over a third of it, rounded up, is silent. |
+| Is it only this node? | The leader pings the region, and takes no spare there if over a third of it, rounded up, is silent. |
 | Is there room? | The spare says. Its lane must have its share of memory for the wallets, and of free disk for twice the book, since a full disk stops a node. |
 | How fast? | A lane takes one stand-in at a time, and at most one a second. A node sends at most 128 MiB a second of copies, as before. |
 | Who leads? | A stand-in takes the missing node's place in line, so with three regions the lead comes home to it. |
 
+## A lost region
+A stress test of 0.4.0 took a region away and then one more node: a third of the shards stopped, until an operator drained the region.
+The plan was to move the replicas by the cluster file. That fails in `census.pml`, since no group may act on a file that a third of the machines lack, and nobody is there to make an epoch.
+But the file already lists spares in each of a group's regions, and neither `stand_in.pml` nor a start's search knows of regions. So a stand-in in another region needs no new rule, and no new file.
+The leader takes one once the lost node's region has been found unwell for five rounds of pings, in the region that has the fewest of its voters. A region of one silent node now counts as unwell.
+
+Five replicas lose two with a region, and drop only one. The other then blocked every stand-in, since all voters had to be well. A group of five now gives that voter up, as an even group does, and drops it once a stand-in has made room. No quorum is smaller.
+Until it is healed, one reboot still stops it, so `init` steers to six.
+
+The cost is that two of three voters are then in one region, so a commit may be nowhere else. Without healing, every commit was in both regions that were left, and any one fault stopped the group. A `drain` of the region has the same cost.
+The tests are `a_lost_region_is_healed…` and `a_healed_region_that_returns_on_old_disks…`.
+
 ## The price
 
-- **A second dead node of a group of three is not healed** until the first is back or replaced. Nor are two of five that die together, since the other voters must be well. `MeridianCannotHeal` asks for `replace`.
+- **A second dead node of a group of three is not healed** until the first is back or replaced. `MeridianCannotHeal` asks for `replace`.
 - A write-off must hear from the spares, or name them: two more nodes in one region, and six in three.
 - A healed group whose replicas all reboot gives the missing node 5 s to answer.
 - A stand-in stays on a node that is being drained, until the missing node is back or replaced. `drain` waits for that anyway.

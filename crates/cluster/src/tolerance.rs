@@ -137,6 +137,9 @@ impl fmt::Display for Tolerance {
             true => "\nNothing is lost if one machine is put back to a snapshot of its memory with no signal.",
             false => "\nTransfers can be lost if a machine is put back to a snapshot of its memory with no signal.",
         })?;
+        if *replicas == 5 && self.regions.len() == 3 {
+            f.write_str("\nChoose 6 replicas over 5: until a lost region has been healed, one reboot can stop a group of five, and not one of three or six.")?;
+        }
         if !self.zones.is_empty() && self.zones.iter().all(|it| it.groups_stopped == 0) {
             f.write_str("\nEvery group keeps a quorum without any one zone.")?;
         }

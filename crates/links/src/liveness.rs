@@ -31,7 +31,7 @@ impl Peers {
             && self.links.overdue(peer) > timing::SILENCE + self.links.lag(peer, turn.now) * 2
     }
 
-    /// Whether at most a third of the nodes in the region of `node`, rounded up, are silent. It pings
+    /// Whether at most a third of the nodes in the region of `node`, rounded up, are silent, and not all. It pings
     /// them, so it may take a second call to tell.
     pub fn is_region_well(&mut self, turn: &Turn, node: NodeId) -> bool {
         let topology = turn.config.topology.clone();
@@ -46,6 +46,6 @@ impl Peers {
         }
         let silent =
             peers.iter().filter(|&&it| self.silence_of(turn, it) > timing::LIVENESS_CHECK * 3);
-        silent.count() <= peers.len().div_ceil(3)
+        silent.count() <= peers.len().div_ceil(3).min(peers.len().saturating_sub(1))
     }
 }

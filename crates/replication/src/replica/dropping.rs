@@ -27,9 +27,9 @@ impl Replica {
         !self.quorums().is_even() || self.members.voters.len() > self.quorums().wanted()
     }
 
-    /// Whether this voter of an even group has been silent for so long that an odd one would have dropped it.
+    /// Whether this voter has been silent for so long that a group of three would have dropped it. A larger one may be unable to.
     pub(super) fn is_given_up(&self, lane: View, voter: ReplicaId) -> bool {
-        self.quorums().is_even() && self.silence_of(lane, voter.node()) > self.drop_after(lane)
+        self.count() > 3 && self.silence_of(lane, voter.node()) > self.drop_after(lane)
     }
 
     /// Whether no move is under way: the voters are the wanted nodes, but for a minority that has been dropped, and

@@ -1,13 +1,15 @@
 //! Self-healing. When a wanted node has been dropped and stays silent, its leader adds a replica on a *spare*, a node
 //! of the same region that the cluster file lists for the group. The new replica is a *stand-in*.
 //!
+//! If much of that region is silent too, the spare is in another of the group's regions, if that one is well.
+//!
 //! A wrong guess about the silence costs only a copy. When the wanted node or its replacement is a voter
 //! again, the stand-in is the voter too many.
 //!
 //! A voter whose disk stays full takes no entries, and gets a stand-in too. It is dropped only once that has caught up,
 //! and is not taken back until it has ample room.
 //!
-//! In an even group a silent voter too is dropped only once its stand-in has caught up.
+//! In an even group a silent voter too is dropped only once its stand-in has caught up. So is the second in a group of five.
 //!
 //! Requests and starts look for a group where the file wants it. So the log marks the stand-ins, and they
 //! stay a minority.
@@ -24,6 +26,9 @@ use raft::eraftpb::ConfChangeType;
 use super::Replica;
 use crate::{Context, View};
 
+/// A region is found unwell until its nodes have been pinged, and have had time to answer.
+const REGION_PATIENCE: Span = Span::from_nanos(5 * timing::LIVENESS_CHECK.as_nanos());
+
 /// A leader's search for a spare with room.
 #[derive(Default)]
 pub struct Healing {
@@ -31,6 +36,10 @@ pub struct Healing {
     asked: usize,
     /// Since when we have been calling for a wanted node that is no voter, or have had a voter that is full.
     short_since: Option<Monotonic>,
+    /// Since when the region of the node that is due for a stand-in has been found unwell.
+    unwell_since: Option<(u16, Monotonic)>,
+    /// Since when we have been looking for the next stand-in.
+    seeking_since: Option<Monotonic>,
     offer: Option<(NodeId, Monotonic)>,
     /// The learners that are not started, for want of memory or disk on their nodes.
     without_room: Vec<ReplicaId>,
@@ -129,7 +138,7 @@ impl Replica {
         self.electorate().filter(move |&it| self.is_stand_in(lane, it))
     }
 
-    /// All but those that an even group has given up.
+    /// All but those that the group has given up.
     fn present_voters(&self, lane: View) -> impl Iterator<Item = ReplicaId> {
         self.electorate().filter(move |&it| !self.is_given_up(lane, it))
     }
@@ -228,7 +237,8 @@ impl Replica {
         if self.wanted_nodes(lane.view()).iter().all(votes)
             && self.full_voter(lane.view()).is_none()
         {
-            self.healing.short_since = None;
+            let Healing { short_since, unwell_since, seeking_since, .. } = &mut self.healing;
+            (*short_since, *unwell_since, *seeking_since) = (None, None, None);
             return;
         }
         let is_new = lane.turn.now - *self.healing.short_since.get_or_insert(lane.turn.now)
@@ -246,13 +256,20 @@ impl Replica {
         self.healing.ask_at = lane.turn.now + timing::LIVENESS_CHECK;
         let (lost, learner) =
             (self.node_to_relieve(lane.view()), self.learning_stand_in(lane.view()));
+        self.healing.seeking_since.take_if(|_| lost.is_none() || learner.is_some());
         if lost.is_none() && learner.is_none() || !self.may_relieve(lane.view()) {
             return;
         }
         self.poll(lane);
         let Some(lost) = lost.filter(|_| learner.is_none()) else { return };
-        let spares = self.fitting_spares(lane.view(), lost);
-        if !spares.is_empty() && lane.peers.is_region_well(lane.turn, lost) {
+        self.healing.seeking_since.get_or_insert(lane.turn.now);
+        let region =
+            lane.turn.region_of(lost).filter(|_| !lane.peers.is_region_well(lane.turn, lost));
+        let known = self.healing.unwell_since.filter(|it| Some(it.0) == region);
+        self.healing.unwell_since = known.or(region.map(|it| (it, lane.turn.now)));
+        let mut spares = self.fitting_spares(lane.view(), lost);
+        spares.retain(|&it| lane.peers.is_region_well(lane.turn, it));
+        if !spares.is_empty() {
             let spare = spares[self.healing.asked / 2 % spares.len()];
             // A first message to a stranger is only a greeting, so each is asked twice.
             self.healing.asked += 1;
@@ -286,26 +303,29 @@ impl Replica {
         }
     }
 
-    /// Those in the lost voter's region, on machines that have no replica of the group. Until it has been silent for
-    /// twice the time, only those whose zones have the fewest.
+    /// Those on machines that have no replica of the group: in the lost voter's region, or else outside it if that is unwell.
+    /// Until the search has taken as long as the wait before it, only those whose regions and zones have the fewest voters.
     fn fitting_spares(&self, lane: View, lost: NodeId) -> Vec<NodeId> {
-        let machine =
-            |it: NodeId| Some(lane.turn.config.topology.nodes.get(usize::from(it))?.machine);
+        let info = |it: NodeId| lane.turn.config.topology.nodes.get(usize::from(it));
+        let machine = |it: NodeId| Some(info(it)?.machine);
+        let is_region_lost = self.healing.unwell_since.is_some_and(|(region, since)| {
+            lane.turn.region_of(lost) == Some(region) && lane.turn.now - since > REGION_PATIENCE
+        });
         let fits = |&spare: &NodeId| {
-            lane.turn.region_of(spare) == lane.turn.region_of(lost)
+            (lane.turn.region_of(spare) == lane.turn.region_of(lost)) != is_region_lost
                 && self.members.all().all(|member| machine(member.node()) != machine(spare))
         };
-        let nodes = &lane.turn.config.topology.nodes;
-        let in_its_zone = |&spare: &NodeId| {
+        let crowding = |&spare: &NodeId| {
             let voters =
-                self.present_voters(lane).filter_map(|it| nodes.get(usize::from(it.node())));
-            voters.filter(|it| it.shares_a_zone_with(&nodes[usize::from(spare)])).count()
+                || self.present_voters(lane).filter_map(|it| info(it.node()).zip(info(spare)));
+            let in_zone = voters().filter(|(it, spare)| it.shares_a_zone_with(spare)).count();
+            (voters().filter(|(it, spare)| it.region == spare.region).count(), in_zone)
         };
         let mut spares = Vec::from_iter(self.spares(lane).iter().copied().filter(fits));
-        if lane.turn.config.limits.heal_after.is_some_and(|it| self.silence_of(lane, lost) < it * 2)
-        {
-            let fewest = spares.iter().map(in_its_zone).min();
-            spares.retain(|it| Some(in_its_zone(it)) == fewest);
+        let sought = self.healing.seeking_since.map_or(Span::ZERO, |it| lane.turn.now - it);
+        if Some(sought) < lane.turn.config.limits.heal_after {
+            let fewest = spares.iter().map(crowding).min();
+            spares.retain(|it| Some(crowding(it)) == fewest);
         }
         spares
     }

@@ -209,16 +209,19 @@ fn nothing_moves_while_much_of_the_region_is_silent() -> Ending {
 }
 
 #[test]
-fn nothing_moves_while_another_voter_is_unwell() -> Ending {
+fn nothing_moves_while_another_voter_is_unwell_until_that_is_given_up_too() -> Ending {
     let mut story = Story::begin_in(Shape { replicas: 5, ..shape(7) }, Options::default())?;
     let [_, _, _, d, e] = story.nodes();
-    [d, e].into_iter().for_each(|node| story.stop(node));
-    story.wait(AMPLE)?;
+    story.stop(e);
+    story.wait(HEAL_AFTER - secs(2))?;
+    story.stop(d);
+    story.wait(HEAL_AFTER - secs(1))?;
     assert_eq!(story.count("stand_ins_added"), 0);
-    story.start(d);
-    story.wait(secs(5))?;
-    assert!(!story.voters_of(0).contains(&e));
-    Ok(())
+    story.wait(AMPLE)?;
+    let voters = story.voters_of(0);
+    assert!(voters.len() == 5 && !voters.contains(&d) && !voters.contains(&e), "{voters:?}");
+    [d, e].into_iter().for_each(|node| story.start(node));
+    story.end(&[])
 }
 
 #[test]
@@ -363,4 +366,69 @@ fn known_bug_a_dead_node_is_not_replaced_while_a_third_of_the_machines_are_silen
     let mut wanted = story.nodes::<3>();
     wanted.sort_unstable();
     assert_eq!(story.voters_of(0), wanted, "the replica does not move");
+}
+
+/// Twelve nodes in three regions, of which one has gone and been healed. Returns its nodes too.
+fn lose_a_region(replicas: u32, region: u16) -> Result<(Story, Vec<NodeId>), Violation> {
+    let shape = Shape { regions: 3, groups: 3, replicas, ..shape(12) };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let gone = Vec::from_iter(story.world.node_ids().filter(|node| node % 3 == region));
+    gone.iter().for_each(|&node| story.then(Fault::BackUp { node }));
+    assert!(story.pay_from(0, (1, 2), secs(5))?);
+    story.kill_all(&gone);
+    story.wait(AMPLE * 3)?;
+    for group in 0..3 {
+        let voters = story.voters_of(group);
+        let most = (0..3).map(|it| voters.iter().filter(|&node| node % 3 == it).count()).max();
+        assert!(
+            voters.len() == replicas as usize && voters.iter().all(|it| !gone.contains(it)),
+            "{voters:?}"
+        );
+        assert_eq!(most, Some(voters.len().div_ceil(2)), "{voters:?}");
+    }
+    Ok((story, gone))
+}
+
+#[test]
+fn a_lost_region_is_healed_in_the_others_so_that_any_further_node_may_die() -> Ending {
+    for (replicas, region) in [(3, 0), (5, 1), (6, 2)] {
+        let (mut story, gone) = lose_a_region(replicas, region)?;
+        let left = Vec::from_iter(story.world.node_ids().filter(|it| !gone.contains(it)));
+        for (wallet, &node) in (10..).step_by(2).zip(&left) {
+            story.stop(node);
+            story.wait(secs(2))?;
+            let front = *left.iter().find(|&&it| it != node).unwrap();
+            [wallet, wallet + 1].into_iter().for_each(|it| story.open_wallet_by(front, it));
+            story.wait(secs(1))?;
+            assert!(
+                story.pay_from(front, (wallet, wallet + 1), secs(2))?,
+                "{replicas} without {node}"
+            );
+            story.start(node);
+            story.wait(AMPLE)?;
+        }
+        gone.iter().for_each(|&node| story.start(node));
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_healed_region_that_returns_on_old_disks_takes_its_replicas_back_and_loses_nothing() -> Ending {
+    for replicas in [3, 5] {
+        let (mut story, gone) = lose_a_region(replicas, 0)?;
+        assert!(story.pay_from(1, (2, 3), secs(5))?);
+        // Nor do they serve by themselves first.
+        let rest = Vec::from_iter(story.world.node_ids().filter(|it| !gone.contains(it)));
+        story.part(&gone, &rest);
+        gone.iter().for_each(|&node| story.then(Fault::Start { node, loss: Loss::SinceBackup }));
+        story.wait(AMPLE)?;
+        assert!(
+            gone.iter()
+                .flat_map(|&it| story.world.replicas_on(it))
+                .all(|it| it.role == Role::Recovering)
+        );
+        story.end(&[])?;
+    }
+    Ok(())
 }

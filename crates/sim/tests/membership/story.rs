@@ -79,9 +79,13 @@ impl Story {
     }
 
     pub fn open_wallet(&mut self, wallet: WalletId) {
+        self.open_wallet_by(0, wallet);
+    }
+
+    pub fn open_wallet_by(&mut self, node: NodeId, wallet: WalletId) {
         let currency = Currency(*b"EUR");
         let terms = Terms { currency, opening_balance: 1_000, overdraft_limit: 0 };
-        self.ask(0, Request::Open { terms, wallets: vec![wallet] });
+        self.ask(node, Request::Open { terms, wallets: vec![wallet] });
     }
 
     /// Where the group is wanted, its leader first.
