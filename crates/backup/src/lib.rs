@@ -34,6 +34,7 @@ mod overlap;
 mod prune;
 mod reader;
 mod repository;
+mod s3;
 mod seal;
 mod segment;
 mod series;

@@ -9,13 +9,13 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use futures_util::future::BoxFuture;
 use meridian_time::Timestamp;
-use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ListResult, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ListResult, ObjectStore, ObjectStoreExt};
 use url::Url;
 
+use crate::s3::{self, Patience};
 use crate::{Error, Result, SeriesId};
 
 pub struct Listed {
@@ -36,14 +36,26 @@ pub trait Objects: Send + Sync {
     fn delete(&self, name: String) -> BoxFuture<'_, Result<()>>;
 }
 
-/// With its path, if it is a folder.
-pub struct Location(PrefixStore<Arc<dyn ObjectStore>>, Option<PathBuf>);
+type Store = PrefixStore<Arc<dyn ObjectStore>>;
+
+pub struct Location {
+    store: Store,
+    /// The same, with the time that a slow link needs for a large object.
+    for_large_puts: Store,
+    /// Its path, if it is one.
+    folder: Option<PathBuf>,
+}
 
 impl Location {
     /// Takes a folder, `file:///FOLDER` or `s3://BUCKET/PREFIX`. `variable` looks one up in the
     /// environment. Nothing is sent or written yet.
     pub fn parse(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Self> {
-        Self::parse_with(text, variable, std::path::Path::exists, Duration::from_secs(60))
+        Self::parse_with(
+            text,
+            variable,
+            std::path::Path::exists,
+            Patience::retrying_for(Duration::from_secs(60)),
+        )
     }
 
     /// The same without looking at a folder, whose mount may hang. Its callers have timeouts of
@@ -53,15 +65,15 @@ impl Location {
             text,
             variable,
             |folder| folder.parent().is_none(),
-            Duration::from_secs(3_600),
+            Patience::retrying_for(Duration::from_secs(3_600)),
         )
     }
 
-    fn parse_with(
+    pub(crate) fn parse_with(
         text: &str,
         variable: impl Fn(&str) -> Option<String>,
         exists: fn(&std::path::Path) -> bool,
-        retry_timeout: Duration,
+        patience: Patience,
     ) -> Result<Self> {
         let unknown =
             || Error::Setup(format!("`{text}` is neither a folder nor s3://BUCKET/PREFIX"));
@@ -73,7 +85,8 @@ impl Location {
             ("file", _) => Self::folder(&url.to_file_path().map_err(|()| unknown())?, exists),
             ("s3", Some(bucket)) if url.authority() == bucket => {
                 let prefix = Path::from_url_path(url.path()).map_err(setup)?;
-                Ok(Self(PrefixStore::new(s3(bucket, variable, retry_timeout)?, prefix), None))
+                let open = |patience| s3::open(bucket, &variable, patience);
+                Ok(Self::of([open(patience)?, open(patience.for_large_puts())?], &prefix, None))
             }
             _ => Err(unknown()),
         }
@@ -88,12 +101,18 @@ impl Location {
         }
         let rest = path.strip_prefix(root).expect("it is an ancestor").to_string_lossy();
         let store = LocalFileSystem::new_with_prefix(root).map_err(setup)?.with_fsync(true);
-        Ok(Self(PrefixStore::new(Arc::new(store), Path::parse(rest).map_err(setup)?), Some(path)))
+        let (store, prefix) = (Arc::new(store), Path::parse(rest).map_err(setup)?);
+        Ok(Self::of([store.clone(), store], &prefix, Some(path)))
+    }
+
+    fn of(stores: [Arc<dyn ObjectStore>; 2], prefix: &Path, folder: Option<PathBuf>) -> Self {
+        let [store, for_large_puts] = stores.map(|it| PrefixStore::new(it, prefix.clone()));
+        Self { store, for_large_puts, folder }
     }
 
     /// Makes a folder that only this user can enter, whatever the umask. A bucket has its own rules.
     pub(crate) async fn make_private(&self, folder: &str) -> Result<()> {
-        let Some(path) = self.1.as_ref().map(|it| it.join(folder)) else { return Ok(()) };
+        let Some(path) = self.folder.as_ref().map(|it| it.join(folder)) else { return Ok(()) };
         let shown = path.display().to_string();
         let make = move || {
             let missing = path.ancestors().take_while(|it| !it.exists()).count();
@@ -106,43 +125,11 @@ impl Location {
     }
 
     pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Vec<u8>> {
-        self.0.get_range(&name.into(), range).await.map(Vec::from).map_err(failed)
+        self.store.get_range(&name.into(), range).await.map(Vec::from).map_err(failed)
     }
 }
 
-/// The server and the credentials have no defaults, so nothing is sent to an address that nobody named.
-fn s3(
-    bucket: &str,
-    variable: impl Fn(&str) -> Option<String>,
-    retry_timeout: Duration,
-) -> Result<Arc<dyn ObjectStore>> {
-    let variable = |name| variable(name).filter(|it| !it.is_empty());
-    let required = |name| variable(name).ok_or(Error::Setup(format!("an s3:// URL needs {name}")));
-    let endpoint = Url::parse(&required("AWS_ENDPOINT_URL")?).ok();
-    let endpoint = (endpoint.filter(|it| ["http", "https"].contains(&it.scheme())))
-        .ok_or_else(|| setup("AWS_ENDPOINT_URL must begin with https:// or http://"))?;
-    // The library would wait up to 15 s between tries, and the backup falls behind meanwhile.
-    let backoff = BackoffConfig { max_backoff: Duration::from_millis(500), ..Default::default() };
-    let mut builder = AmazonS3Builder::new()
-        .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout })
-        // A bucket with Object Lock takes no object without one.
-        .with_checksum_algorithm(Checksum::SHA256)
-        .with_bucket_name(bucket)
-        .with_allow_http(endpoint.scheme() == "http")
-        .with_endpoint(endpoint)
-        .with_region(variable("AWS_REGION").unwrap_or("us-east-1".into()).trim())
-        .with_access_key_id(required("AWS_ACCESS_KEY_ID")?.trim())
-        .with_secret_access_key(required("AWS_SECRET_ACCESS_KEY")?.trim());
-    if let Some(token) = variable("AWS_SESSION_TOKEN") {
-        builder = builder.with_token(token.trim());
-    }
-    // It fails only if there is one already.
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    Ok(Arc::new(builder.build().map_err(setup)?))
-}
-
-fn setup(error: impl ToString) -> Error {
+pub(crate) fn setup(error: impl ToString) -> Error {
     Error::Setup(error.to_string())
 }
 
@@ -154,12 +141,12 @@ impl Objects for Location {
     fn list(&self) -> BoxFuture<'_, Result<Vec<Listed>>> {
         Box::pin(async {
             let ListResult { mut objects, common_prefixes, .. } =
-                self.0.list_with_delimiter(None).await.map_err(failed)?;
+                self.store.list_with_delimiter(None).await.map_err(failed)?;
             // Any other folder may be closed to us, as a disk's `lost+found` is.
             for series in common_prefixes {
                 if series.as_ref().parse::<SeriesId>().is_ok() {
                     objects.append(
-                        &mut self.0.list(Some(&series)).try_collect().await.map_err(failed)?,
+                        &mut self.store.list(Some(&series)).try_collect().await.map_err(failed)?,
                     );
                 }
             }
@@ -175,7 +162,7 @@ impl Objects for Location {
 
     fn get(&self, name: String) -> BoxFuture<'_, Result<Vec<u8>>> {
         Box::pin(async move {
-            match self.0.get(&name.as_str().into()).await {
+            match self.store.get(&name.as_str().into()).await {
                 Err(object_store::Error::NotFound { .. }) => Err(Error::Deleted(name)),
                 found => Ok(found.map_err(failed)?.bytes().await.map_err(failed)?.into()),
             }
@@ -183,34 +170,18 @@ impl Objects for Location {
     }
 
     fn put(&self, name: String, bytes: Vec<u8>) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async { self.0.put(&name.into(), bytes.into()).await.map(drop).map_err(failed) })
+        let store = if bytes.len() > s3::LARGE_BYTES { &self.for_large_puts } else { &self.store };
+        Box::pin(async { store.put(&name.into(), bytes.into()).await.map(drop).map_err(failed) })
     }
 
     fn delete(&self, name: String) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
-            match self.0.delete(&name.into()).await {
+            match self.store.delete(&name.into()).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(()),
                 deleted => deleted.map_err(failed),
             }
         })
     }
-}
-
-#[test]
-fn a_bucket_is_refused_unless_its_server_and_credentials_are_named() {
-    let all = [
-        ("AWS_ENDPOINT_URL", "http://127.0.0.1:1"),
-        ("AWS_ACCESS_KEY_ID", "id"),
-        ("AWS_SECRET_ACCESS_KEY", "secret"),
-    ];
-    for (missing, _) in all {
-        let variable = |name: &str| {
-            all.iter().find(|it| it.0 == name && name != missing).map(|it| it.1.to_owned())
-        };
-        let error = Location::parse("s3://bucket/ledger", variable).err().unwrap();
-        assert!(error.to_string().contains(missing), "{error}");
-    }
-    assert!(Location::parse("ftp://bucket", |_| None).is_err());
 }
 
 /// Root may enter any folder, so a loop of links stands for a closed one.

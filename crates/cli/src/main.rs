@@ -16,7 +16,7 @@ mod operate;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use measure::{bench, check, clock_bench, sim};
+use measure::{bench, check, clock_bench};
 use operate::{drill, init, local, migrate, placement, rebalance, release, resize, resume, status};
 
 /// A clock-and-transaction service for payments. Try `meridian demo` first.
@@ -110,7 +110,8 @@ enum Command {
     /// Write what the other parts of a run need of one part's history, to check theirs where they are.
     Excerpt(check::ExcerptArgs),
     /// Simulate clusters under faults, a seed each, and check every promise against true time.
-    Sim(sim::Args),
+    #[cfg(feature = "sim")]
+    Sim(measure::sim::Args),
     /// Measure the clock: many clients on real masters, every reading checked against true time.
     ClockBench(clock_bench::Args),
 }
@@ -160,7 +161,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::BenchMerge(args) => bench::merge(args),
         Command::Check(args) => check::run(args),
         Command::Excerpt(args) => check::write_excerpts(args),
-        Command::Sim(args) => sim::run(args),
+        #[cfg(feature = "sim")]
+        Command::Sim(args) => measure::sim::run(args),
         Command::ClockBench(args) => clock_bench::run(args),
     }
 }

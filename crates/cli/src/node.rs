@@ -31,8 +31,9 @@ pub struct Args {
     #[arg(long, env = "MERIDIAN_IGNORE_MARK")]
     ignore_mark: bool,
     /// Memory for telling that a transfer is new. Each MiB covers 390,000 in the node's books, and beyond that some need a read.
-    #[arg(long, env = "MERIDIAN_FILTER_MIB", default_value_t = 1_024)]
-    filter_mib: u32,
+    /// [default: an eighth of its memory, up to 1024]
+    #[arg(long, env = "MERIDIAN_FILTER_MIB")]
+    filter_mib: Option<u32>,
     /// Where old history is kept: s3://BUCKET/PREFIX, or a folder. All nodes must reach the same place.
     #[arg(long, env = "MERIDIAN_ARCHIVE", value_name = "URL")]
     archive: Option<String>,
@@ -60,7 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         insecure: args.insecure,
         ignores_mark: args.ignore_mark,
         direct_peers: args.direct_peers,
-        filter_bytes: u64::from(args.filter_mib) << 20,
+        filter_bytes: args.filter_mib.map(|it| u64::from(it) << 20),
         skip: None,
     };
     let key = KeyArg { key_file: args.archive_key_file }.read()?;

@@ -11,24 +11,29 @@ use rustix::process::{Resource, getrlimit};
 
 /// The memory that this process may count on, if its host runs so many nodes.
 pub fn memory_bytes(nodes_on_host: usize) -> u64 {
-    let read = |path: &Path| std::fs::read_to_string(path).unwrap_or_default();
-    let number = |text: &str| text.split_whitespace().find_map(|word| word.parse::<u64>().ok());
-    let machine = number(&read("/proc/meminfo".as_ref())).map(|kib| kib << 10);
-    // A limit on any control group above ours binds us too.
-    let groups = read("/proc/self/cgroup".as_ref());
-    let groups =
-        groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
-            ("", path) => Some(("/sys/fs/cgroup", path, "memory.max")),
-            ("memory", path) => Some(("/sys/fs/cgroup/memory", path, "memory.limit_in_bytes")),
-            _ => None,
-        });
-    let groups = groups.flat_map(|(root, path, file)| {
-        let limit = move |group| number(&read(&Path::new(root).join(group).join(file)));
-        Path::new(path).ancestors().filter_map(limit)
-    });
-    let shared = machine.into_iter().chain(groups).map(|bytes| bytes / nodes_on_host.max(1) as u64);
+    let shared = shared_memory_bytes("/".as_ref()).map(|bytes| bytes / nodes_on_host.max(1) as u64);
     let own = [Resource::Data, Resource::As].map(|resource| getrlimit(resource).current);
-    shared.chain(own.into_iter().flatten()).min().unwrap_or(u64::MAX)
+    shared.into_iter().chain(own.into_iter().flatten()).min().unwrap_or(u64::MAX)
+}
+
+/// The machine's, or the limit of our control group or of any above it. Beyond `memory.high` a process all but stands still.
+fn shared_memory_bytes(root: &Path) -> Option<u64> {
+    let read = |path: &Path| std::fs::read_to_string(root.join(path)).unwrap_or_default();
+    let number = |text: &str| text.split_whitespace().find_map(|word| word.parse::<u64>().ok());
+    let mut limits = vec![number(&read("proc/meminfo".as_ref())).map(|kib| kib << 10)];
+    for line in read("proc/self/cgroup".as_ref()).lines() {
+        let (mount, path, files) = match line.split_once(':').and_then(|it| it.1.split_once(":/")) {
+            Some(("", path)) => ("sys/fs/cgroup", path, &["memory.max", "memory.high"][..]),
+            Some(("memory", path)) => {
+                ("sys/fs/cgroup/memory", path, &["memory.limit_in_bytes"][..])
+            }
+            _ => continue,
+        };
+        for group in Path::new(path).ancestors().map(|it| Path::new(mount).join(it)) {
+            limits.extend(files.iter().map(|file| number(&read(&group.join(file)))));
+        }
+    }
+    limits.into_iter().flatten().min()
 }
 
 /// That all the threads of this process have used.
@@ -116,4 +121,21 @@ fn stolen_time_does_not_count_as_used() {
     write("11 0 20 400 40 0 0 999 0 0").unwrap();
     let [used, stolen] = [300, 9_990].map(Duration::from_millis);
     assert_eq!(machine.since_last(), MachineTime { used, stolen });
+}
+
+#[test]
+fn the_lowest_limit_of_any_control_group_binds() {
+    let root = tempfile::tempdir().unwrap();
+    for (file, text, bytes) in [
+        ("proc/meminfo", "MemTotal: 8 kB\nMemFree: 1 kB", 8_192),
+        ("proc/self/cgroup", "0::/pods/ours", 8_192),
+        ("sys/fs/cgroup/pods/ours/memory.max", "max", 8_192),
+        ("sys/fs/cgroup/pods/memory.max", "4000", 4_000),
+        ("sys/fs/cgroup/pods/ours/memory.high", "3000", 3_000),
+    ] {
+        let path = root.path().join(file);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, text).unwrap();
+        assert_eq!(shared_memory_bytes(root.path()), Some(bytes), "{file}");
+    }
 }

@@ -83,7 +83,8 @@ pub struct Options {
     /// A node with more peers than this reaches most of them through relays.
     pub direct_peers: usize,
     /// The most memory for the books' filters of transfer ids.
-    pub filter_bytes: u64,
+    /// `None` is an eighth of the node's memory, up to 1 GiB.
+    pub filter_bytes: Option<u64>,
     /// Set only in a ledger for tests, whose nodes share it. They start sooner, and callers may move their time.
     pub skip: Option<&'static meridian_timekeeper::Skip>,
 }

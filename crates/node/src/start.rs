@@ -78,9 +78,11 @@ pub fn run(
     let folder = cluster.locate(&entry.data_dir);
     let limits = limits(entry.lanes, meridian_store::log_bytes_within(&folder));
     let log_bytes = u64::from(entry.lanes) * (limits.retained_bytes + limits.unsaved_bytes);
+    let neighbours = cluster.active_nodes().filter(|(_, node)| node.api.host == entry.api.host);
+    let memory_bytes = crate::host::memory_bytes(neighbours.count());
     let store_options = meridian_store::Options {
         log_bytes,
-        filter_bytes: options.filter_bytes,
+        filter_bytes: options.filter_bytes.unwrap_or((memory_bytes / 8).min(1 << 30)),
         ..Default::default()
     };
     let (store, stored) = folder::open(&cluster, id, store_options)?;
@@ -129,8 +131,7 @@ pub fn run(
         Inbound { lanes: lanes.clone(), store: store.clone() },
     )?;
     tracing::info!(name, api = %entry.api, http = %entry.http, replicas = stored.len(), "started");
-    let neighbours = cluster.active_nodes().filter(|(_, node)| node.api.host == entry.api.host);
-    let wallets_max = limits::wallets_within(crate::host::memory_bytes(neighbours.count()));
+    let wallets_max = limits::wallets_within(memory_bytes);
     let cluster = ArcSwap::from_pointee(cluster);
     let newest_file = Keeper::start(folder.clone())?;
     newest_file.keep(cluster.load_full());

@@ -3,5 +3,7 @@
 pub mod bench;
 pub mod check;
 pub mod clock_bench;
+#[cfg(feature = "sim")]
 pub mod sim;
+#[cfg(feature = "sim")]
 mod sim_load;

@@ -115,7 +115,7 @@ async fn serve(cluster: &ClusterFile, output: Output) -> Result<()> {
         insecure: false,
         ignores_mark: false,
         direct_peers: meridian_node::DIRECT_PEERS_MAX,
-        filter_bytes: FILTER_BYTES,
+        filter_bytes: Some(FILTER_BYTES),
         skip: Some(&SKIP),
     };
     let (failed, mut failures) = mpsc::unbounded_channel();
