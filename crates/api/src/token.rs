@@ -10,7 +10,8 @@ const SCHEME: &str = "Bearer ";
 
 /// The token in a call's `authorization` header.
 pub fn token_of(authorization: &[u8]) -> Option<&[u8]> {
-    authorization.strip_prefix(SCHEME.as_bytes())
+    let (scheme, token) = authorization.split_at_checked(SCHEME.len())?;
+    scheme.eq_ignore_ascii_case(SCHEME.as_bytes()).then_some(token)
 }
 
 /// Adds a token to every call of a client. The default adds none.
@@ -32,4 +33,11 @@ impl Interceptor for Bearer {
         }
         Ok(request)
     }
+}
+
+#[test]
+fn the_scheme_may_have_any_case() {
+    let tokens =
+        ["Bearer a", "bearer a", "BEARER a", "Basic a", "B"].map(|it| token_of(it.as_bytes()));
+    assert_eq!(tokens, [Some(&b"a"[..]), Some(b"a"), Some(b"a"), None, None]);
 }

@@ -188,6 +188,12 @@ impl<H: Handler> Session<H> {
         unsafe { nghttp2_submit_ping(self.raw, 0, null()) };
     }
 
+    /// The last that the peer has begun, and that has been read.
+    pub fn last_stream(&self) -> StreamId {
+        // SAFETY: the session is live.
+        unsafe { nghttp2_session_get_last_proc_stream_id(self.raw) }
+    }
+
     pub fn go_away(&mut self, last: StreamId, code: nghttp2_error_code, text: &str) {
         // SAFETY: the session is live, and copies the text.
         unsafe { nghttp2_submit_goaway(self.raw, 0, last, code, text.as_ptr(), text.len()) };

@@ -1,4 +1,4 @@
-//! Stopping on SIGTERM. Nothing is flushed or closed: the process still ends as in a crash, which is
+//! Stopping on SIGTERM. Nothing is flushed: the process still ends as in a crash, which is
 //! always safe. It only gives away its leads first, so that no group waits for an election,
 //! and has its groups drop their silent voters, so that its next start need not wait for those.
 
@@ -17,6 +17,8 @@ const HANDOVERS_MAX: Duration = Duration::from_secs(5);
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
 /// Lets requests under way finish, and health checks and clients' routes turn away from the node.
 const LINGER: Duration = Duration::from_millis(600);
+/// For connections to tell their callers which calls were taken.
+const GOODBYE: Duration = Duration::from_millis(50);
 
 /// Must be called within a runtime. Until then SIGTERM ends the process at once, as a second does.
 pub fn on_sigterm(node: Arc<Node>) -> std::io::Result<()> {
@@ -47,6 +49,12 @@ impl Node {
             tracing::warn!("no peer was ready for some groups, which will hold an election");
         }
         sleep(LINGER).await;
+        self.exits.send_replace(true);
+        sleep(GOODBYE).await;
+    }
+
+    pub(crate) async fn is_about_to_exit(&self) {
+        _ = self.exits.subscribe().wait_for(|it| *it).await;
     }
 
     /// Not if all its peers are stopping too, or down.

@@ -122,6 +122,7 @@ struct Node {
     /// The wallets that it has memory for, over all its replicas.
     wallets_max: u64,
     is_leaving: AtomicBool,
+    exits: tokio::sync::watch::Sender<bool>,
     /// Times that a peer's cluster file had parted from ours or could not be saved, or our own was unusable.
     files_refused: AtomicU64,
     last_survey: observe::Latest<observe::Survey>,

@@ -157,6 +157,7 @@ pub fn run(
         ports,
         wallets_max,
         is_leaving: false.into(),
+        exits: Default::default(),
         following: ().into(),
         followers: Default::default(),
         files_refused: 0.into(),

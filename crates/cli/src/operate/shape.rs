@@ -67,8 +67,9 @@ impl ShapeArgs {
         let replicas = self.replicas.unwrap_or(default_replicas(nodes));
         let shape = Shape { replicas, ..self.shape(regions, masters) };
         let ample = groups_to_grow(nodes.len() as u32, regions);
-        if self.groups.is_some() {
-            return shape;
+        if let Some(groups) = self.groups {
+            let even = shape.shards.checked_next_multiple_of(groups).unwrap_or(shape.shards);
+            return Shape { shards: self.shards.unwrap_or(even), ..shape };
         }
         let shards = self.shards.unwrap_or(shape.shards.next_multiple_of(ample));
         Shape { shards, groups: Some(ample.min(shards)), ..shape }
@@ -95,4 +96,14 @@ impl ShapeArgs {
 
 pub fn differs<T: PartialEq>(flag: Option<T>, actual: T) -> bool {
     flag.is_some_and(|flag| flag != actual)
+}
+
+#[test]
+fn init_gives_every_group_as_many_shards() {
+    let shards = |groups| {
+        ShapeArgs { groups: Some(groups), ..ShapeArgs::default() }
+            .shape_to_grow(1, None, &[])
+            .shards
+    };
+    assert_eq!([8, 48, 200].map(shards), [64, 96, 200]);
 }

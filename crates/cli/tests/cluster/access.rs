@@ -130,6 +130,11 @@ fn every_call_and_port_wants_the_right_token() {
             assert_eq!(code(&["--oauth2-bearer", &stranger]), 401, "{page}");
             assert_eq!(code(&["--user", &format!("{auditor}:{stranger}")]), 401, "{page}");
             assert_eq!(code(&["--oauth2-bearer", &auditor]), 200, "{page}");
+            assert_eq!(
+                code(&["--header", &format!("authorization: bearer {auditor}")]),
+                200,
+                "{page}"
+            );
             assert_eq!(code(&["--user", &format!("anyone:{auditor}")]), 200, "{page}");
             assert_eq!(code(&["--oauth2-bearer", &auditor, "--request", "POST"]), 405, "{page}");
         }

@@ -28,6 +28,7 @@ mod faults;
 mod feed;
 mod forged_files;
 mod full_disk;
+mod goodbye;
 mod growing;
 mod half_applied;
 mod harness;

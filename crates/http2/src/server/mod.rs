@@ -159,6 +159,11 @@ impl<H: Head> Server<H> {
         self.session.go_away(StreamId::MAX, NGHTTP2_ENHANCE_YOUR_CALM, limit);
     }
 
+    /// Tells the client that its later calls were never acted on. Nothing more may be read.
+    pub fn shut_down(&mut self) {
+        self.session.go_away(self.session.last_stream(), NGHTTP2_NO_ERROR, "the node is stopping");
+    }
+
     /// The client has broken a rule, or has said that it goes away and has no more calls.
     pub fn has_ended(&self) -> bool {
         self.session.has_ended()

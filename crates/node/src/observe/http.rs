@@ -117,9 +117,10 @@ impl Site {
 }
 
 fn token_of(authorization: &HeaderValue) -> Option<Vec<u8>> {
-    match authorization.to_str().ok()?.split_once(' ')? {
-        ("Bearer", token) => Some(token.into()),
-        ("Basic", encoded) => {
+    let (scheme, rest) = authorization.to_str().ok()?.split_once(' ')?;
+    match (&*scheme.to_ascii_lowercase(), rest) {
+        ("bearer", token) => Some(token.into()),
+        ("basic", encoded) => {
             let both = BASE64_STANDARD.decode(encoded).ok()?;
             both.splitn(2, |&byte| byte == b':').nth(1).map(Vec::from)
         }

@@ -72,6 +72,9 @@ pub async fn render(node: &Node, watch: Option<&BackupWatch>) -> String {
     page.gauge("disk_reserve_bytes", help, space.reserve_bytes);
     let help = "The groups that it leads which refuse new transfers, since their disks lack room.";
     page.gauge("groups_disk_full", help, survey.led().filter(|it| it.lacks_disk_room).count());
+    let (release, format) = (meridian_model::RELEASE, meridian_model::FORMAT);
+    page.family("meridian_build_info", "gauge", "Its release and format. The value is 1.")
+        .sample(&format!("{{release=\"{release}\",format=\"{format}\"}}"), 1);
     clock(&mut page, node);
     replicas(&mut page, node, &survey);
     requests(&mut page, &survey);

@@ -9,6 +9,7 @@
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
@@ -57,7 +58,7 @@ pub async fn serve(api: Arc<Api>, socket: Socket, accepted: Accepted) {
 
 async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Result<()> {
     let mut closed = pin!(place.closed());
-    let keys = api.node.keys();
+    let (node, keys) = (api.node.clone(), api.node.keys());
     let secured = tokio::select! {
         secured = Box::pin(port::secure(socket, keys.as_ref().map(|it| it.api.clone()))) => secured?,
         limit = &mut closed => anyhow::bail!(limit),
@@ -79,14 +80,21 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
         ping_at: Instant::now() + KEEP_ALIVE,
     };
     let mut timer = pin!(sleep_until(connection.ping_at));
-    let mut watcher = Waker::noop().clone();
+    let (mut watcher, mut exit) = (Waker::noop().clone(), pin!(node.is_about_to_exit()));
     std::future::poll_fn(|context| {
         // That is dear to ask for every call, and it wakes whoever asked it last.
-        if place.is_stranger() || !place.is_open() || !watcher.will_wake(context.waker()) {
+        if place.is_stranger()
+            || !place.is_open()
+            || node.is_leaving.load(Relaxed)
+            || !watcher.will_wake(context.waker())
+        {
             watcher.clone_from(context.waker());
             if let Poll::Ready(limit) = closed.as_mut().poll(context) {
-                connection.go_away(limit);
+                connection.go_away(Some(limit));
                 return Poll::Ready(Err(anyhow!(limit)));
+            } else if exit.as_mut().poll(context).is_ready() {
+                connection.go_away(None);
+                return Poll::Ready(Ok(()));
             }
         }
         connection.poll(timer.as_mut(), context)
@@ -247,9 +255,12 @@ impl Connection {
     }
 
     /// One try only: a caller that does not read must not keep its descriptor.
-    fn go_away(&mut self, limit: Limit) {
+    fn go_away(&mut self, limit: Option<Limit>) {
         let http = &mut self.calls.session.state.lock().http;
-        http.go_away(&limit.to_string());
+        match limit {
+            Some(limit) => http.go_away(&limit.to_string()),
+            None => http.shut_down(),
+        }
         let _ = self.wire.poll_write(http, &mut Context::from_waker(Waker::noop()));
     }
 }
