@@ -158,14 +158,19 @@ impl Survey<'_> {
 
     /// The end of a replica's description.
     pub(crate) fn wait_of(&self, replica: &GroupStatus) -> String {
+        let why = Some(&replica.held_because).filter(|it| !it.is_empty());
+        let why = why.map_or(String::new(), |it| format!(" ({it})"));
         if replica.logged_epoch > self.cluster.epoch {
             format!(", which needs epoch {} of the cluster file", replica.logged_epoch)
         } else if self.is_left_frozen(replica) {
             ", frozen by a write-off".into()
         } else if replica.waiting_for.is_empty() {
-            String::new()
+            why
         } else {
-            format!(", waiting for {}", self.names(replica.waiting_for.iter().copied().collect()))
+            format!(
+                ", waiting for {}{why}",
+                self.names(replica.waiting_for.iter().copied().collect())
+            )
         }
     }
 

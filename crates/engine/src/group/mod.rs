@@ -598,6 +598,7 @@ impl<B: Book> Group<B> {
             logged_epoch: replica.members.epoch,
             logged_count: replica.count(),
             waiting_for: replica.waiting_for(lane.view()),
+            held_because: replica.why_held(lane.view()),
             view: replica.view,
             ruling: replica.ruling,
             replica_id: replica.id.0,

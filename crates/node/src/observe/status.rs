@@ -371,6 +371,7 @@ fn group_status(
         voters: widen(&group.voters),
         learners: widen(&group.learners),
         waiting_for: widen(&group.waiting_for),
+        held_because: group.held_because.unwrap_or_default().into(),
         view: Some(group.view),
         replica_id: group.replica_id,
         applied_term: group.applied_term,

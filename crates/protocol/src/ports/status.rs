@@ -171,6 +171,8 @@ pub struct GroupStatus {
     /// The silent peers that keep it from rejoining, or its group from having a majority.
     /// Its own node, if its masters know of a newer cluster file or are yet to say.
     pub waiting_for: Vec<NodeId>,
+    /// What its recovery has decided, if that is to wait.
+    pub held_because: Option<&'static str>,
     /// For a release or a freeze to name.
     pub view: u64,
     /// On the last release that it was given.

@@ -111,6 +111,14 @@ impl Replica {
         }))
     }
 
+    /// Why it has no recovery target yet.
+    pub fn why_held(&self, lane: View) -> Option<&'static str> {
+        match self.verdict(lane).filter(|_| self.is_recovering())? {
+            Verdict::Wait(reason) => Some(reason.describe()),
+            Verdict::Rejoin(_) => None,
+        }
+    }
+
     /// The nodes whose answers are lacking for a complete round.
     pub(super) fn unheard(&self, lane: View) -> Vec<NodeId> {
         match self.verdict(lane) {

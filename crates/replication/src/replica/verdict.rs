@@ -65,6 +65,19 @@ pub enum Reason {
     Time,
 }
 
+impl Reason {
+    /// For the operator.
+    pub fn describe(&self) -> &'static str {
+        match self {
+            Self::Replicas(_) => "too few of the nodes that may have the group have answered",
+            Self::Census(_) => "a node that has not answered may have a newer cluster file",
+            Self::NewerFile => "its masters know of a newer cluster file, or have yet to say",
+            Self::Voters => "it is empty, and nobody has told it of the voters",
+            Self::Time => "it is listening for more answers",
+        }
+    }
+}
+
 /// The voters whose word does not count. A replica that is known to be bad counts as the one that an even group bears,
 /// so any further one is as good as silent.
 pub fn missing(quorums: Quorums, voters: &[(NodeId, Word)]) -> Vec<NodeId> {

@@ -69,7 +69,8 @@ fn old_disks_from_when_the_group_was_larger_wait_for_the_node_that_has_its_commi
     story.start(c);
     story.wait(SOON)?;
     assert!(!story.pay(c, 3, SOON)?, "the money is spent twice");
-    assert!(story.replica(a).unwrap().waiting_for.contains(&b));
+    let held = story.replica(a).unwrap();
+    assert!(held.waiting_for.contains(&b) && held.held_because.unwrap().starts_with("too few"));
     story.start(b);
     story.end(&[])
 }
