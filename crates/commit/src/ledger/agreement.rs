@@ -196,6 +196,13 @@ impl Agreement {
         self.half_applied.get(&transfer.identity) == Some(&outcome.timestamp)
     }
 
+    /// Of those that list one draw, not all know its amount, or that it ended its hold.
+    pub(super) fn count_lost_draw(&mut self, at: Timestamp, draw: Draw) {
+        let known = self.lost_draws.entry((draw.original, draw.wallet, at)).or_default();
+        let end = (*known | draw.amount) & Draw::ENDS_HOLD;
+        *known = draw.taken().max(*known & !Draw::ENDS_HOLD) | end;
+    }
+
     /// The draws on this original that the group has lost.
     pub fn lost_draws_on(&self, original: Position) -> impl Iterator<Item = Draw> {
         let later = self.lost_draws.range((original.identity, 0, Timestamp::ZERO)..);
@@ -321,13 +328,7 @@ impl<B: Book> Ledger<B> {
             }
             AgreementRecord::Waived => agreement.is_waived = true,
             AgreementRecord::LostDraws(draws) => {
-                // Of those that list one draw, not all know its amount, or that it ended its hold.
-                for (at, draw) in draws {
-                    let key = (draw.original, draw.wallet, at);
-                    let known = agreement.lost_draws.entry(key).or_default();
-                    let end = (*known | draw.amount) & Draw::ENDS_HOLD;
-                    *known = draw.taken().max(*known & !Draw::ENDS_HOLD) | end;
-                }
+                draws.into_iter().for_each(|(at, draw)| agreement.count_lost_draw(at, draw));
             }
             AgreementRecord::Unposted { peer, lost } => {
                 agreement.unposted.extend(lost.into_iter().map(|it| (peer, it)));

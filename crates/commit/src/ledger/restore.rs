@@ -173,7 +173,7 @@ impl<B: Book> Ledger<B> {
         match lost {
             _ if self.sharding.group_of(lost.owner()) != self.group => return,
             LostRecord::Draw { original, wallet, at, amount } => {
-                agreement.lost_draws.insert((original, wallet, at), amount);
+                agreement.count_lost_draw(at, Draw { original, wallet, amount });
             }
             LostRecord::Mark { identity, at } => {
                 agreement.half_applied.entry(identity).or_insert(at);
