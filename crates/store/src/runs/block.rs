@@ -15,126 +15,16 @@
 
 use std::io;
 
-use crate::codec::{Input, put_unsigned};
+use crate::codec::Input;
 use crate::failure::ensure;
 
 /// Every distance is moved as a whole word, which may reach this far past the last.
 const SLACK: usize = 8;
 /// A wider distance might not lie within the word at its first byte, unless it is a whole word.
-const NARROW_BITS_MAX: u32 = 56;
+pub const NARROW_BITS_MAX: u32 = 56;
 
 /// A bit for each column.
 pub type Columns = u16;
-
-/// A block that is being filled.
-pub struct Draft<const N: usize> {
-    optional: Columns,
-    rows: Vec<[u64; N]>,
-    tails: Vec<u8>,
-    /// It stops at the last row that has a tail.
-    ends: Vec<u64>,
-    /// Scratch space, for the rows that have the optional columns.
-    full_rows: Vec<u16>,
-}
-
-impl<const N: usize> Draft<N> {
-    pub fn new(optional: Columns) -> Self {
-        Self { optional, rows: vec![], tails: vec![], ends: vec![], full_rows: vec![] }
-    }
-
-    #[inline(always)]
-    pub fn push(&mut self, numbers: [u64; N], tail: &[u8]) {
-        if !tail.is_empty() {
-            self.ends.resize(self.rows.len(), self.tails.len() as u64);
-            self.tails.extend_from_slice(tail);
-            self.ends.push(self.tails.len() as u64);
-        }
-        self.rows.push(numbers);
-    }
-
-    /// Before packing, which leaves under half of the numbers and all of the tails. A long row counts
-    /// as four numbers, so that its block has enough rows to share the columns' headers.
-    #[inline]
-    pub fn weight(&self) -> usize {
-        8 * N.min(4) * self.rows.len() + 2 * self.tails.len()
-    }
-
-    pub fn last(&self) -> Option<[u64; N]> {
-        self.rows.last().copied()
-    }
-
-    /// Replaces the contents of `packed`, and leaves the draft empty.
-    pub fn pack(&mut self, packed: &mut Vec<u8>) {
-        packed.clear();
-        packed.extend(u16::try_from(self.rows.len()).expect("a block is small").to_le_bytes());
-        packed.extend(self.optional.to_le_bytes());
-        if self.optional != 0 {
-            self.mark_full_rows(packed);
-        }
-        let Self { optional, rows, tails, ends, full_rows } = self;
-        for column in 0..N {
-            match *optional >> column & 1 {
-                0 => pack_column(rows.iter().map(|row| row[column]), packed),
-                _ => pack_column(full_rows.iter().map(|&at| rows[at as usize][column]), packed),
-            }
-        }
-        if !tails.is_empty() {
-            ends.resize(rows.len(), tails.len() as u64);
-        }
-        pack_column(ends.iter().copied(), packed);
-        packed.append(tails);
-        rows.clear();
-        ends.clear();
-    }
-
-    /// Without a branch, since the two kinds of row come at random.
-    fn mark_full_rows(&mut self, packed: &mut Vec<u8>) {
-        let masks: [u64; N] =
-            std::array::from_fn(|column| u64::from(self.optional >> column & 1).wrapping_neg());
-        self.full_rows.resize(self.rows.len(), 0);
-        let mut count = 0;
-        for (first, rows) in (0..).step_by(8).zip(self.rows.chunks(8)) {
-            let mut bits = 0;
-            for (bit, row) in (0..).zip(rows) {
-                let is_full = (0..N).fold(0, |any, column| any | row[column] & masks[column]) != 0;
-                self.full_rows[count] = first + bit;
-                count += usize::from(is_full);
-                bits |= u8::from(is_full) << bit;
-            }
-            packed.push(bits);
-        }
-        self.full_rows.truncate(count);
-    }
-}
-
-#[inline(always)]
-fn pack_column(numbers: impl ExactSizeIterator<Item = u64> + Clone, packed: &mut Vec<u8>) {
-    let first = numbers.clone().next().unwrap_or(0);
-    let widen = |(lowest, highest, varying): (u64, u64, u64), number: u64| {
-        (lowest.min(number), highest.max(number), varying | number ^ first)
-    };
-    let (lowest, highest, varying) = numbers.clone().fold((first, first, 0), widen);
-    let shift = varying.trailing_zeros() % u64::BITS;
-    let width = u64::BITS - ((highest - lowest) >> shift).leading_zeros();
-    let width = if width > NARROW_BITS_MAX { u64::BITS } else { width };
-    put_unsigned(packed, lowest);
-    packed.extend([width as u8, shift as u8]);
-    let (start, bytes) = (packed.len(), (numbers.len() * width as usize).div_ceil(8));
-    packed.resize(start + bytes + SLACK, 0);
-    let (out, distances) = (&mut packed[start..], numbers.map(|it| (it - lowest) >> shift));
-    if width == u64::BITS {
-        let words = out.as_chunks_mut().0.iter_mut();
-        words.zip(distances).for_each(|(word, distance)| *word = distance.to_le_bytes());
-    } else if width > 0 {
-        let (mut at, mut word, mut bits) = (0, 0, 0);
-        for distance in distances {
-            (word, bits) = (word | distance << bits, bits + width);
-            out[at..at + 8].copy_from_slice(&word.to_le_bytes());
-            (at, word, bits) = (at + bits as usize / 8, word >> (bits & 56), bits % 8);
-        }
-    }
-    packed.truncate(start + bytes);
-}
 
 #[derive(Clone, Copy, Default)]
 struct Column {

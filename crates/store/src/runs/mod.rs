@@ -12,6 +12,7 @@
 mod bare;
 mod block;
 mod departure;
+mod draft;
 mod file;
 mod filter;
 mod identities;

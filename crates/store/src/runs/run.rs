@@ -22,26 +22,26 @@ use crate::codec::{self, Input, Opening};
 use crate::failure::{Outcome, damaged, ensure};
 use crate::memory::Wallets;
 
-/// Its place among a run's roots, and its optional columns. Each of its rows has `N` numbers, and
+/// Its place among a run's roots. Each of its rows has `N` numbers, and
 /// perhaps a tail.
 #[derive(Clone, Copy)]
-pub struct Table<const N: usize>(pub usize, pub Columns);
+pub struct Table<const N: usize, const OPTIONAL: Columns = 0>(pub usize);
 
 /// First slot → [`Opening`].
-pub const OPENINGS: Table<1> = Table(0, 0);
+pub const OPENINGS: Table<1> = Table(0);
 /// Of [`PostingRow`]s. One seek gives the sum above any timestamp, and a posting's change is a
 /// difference of two rows.
-pub const POSTINGS: Table<7> = Table(1, PostingRow::OPTIONAL);
+pub const POSTINGS: Table<7, { PostingRow::OPTIONAL }> = Table(1);
 /// First slot → for many wallets, the step to the slot and the sum of its postings. It is a few
 /// bytes a wallet, and all that a start has to read besides the openings.
-pub const TOTALS: Table<1> = Table(2, 0);
+pub const TOTALS: Table<1> = Table(2);
 /// Of [`DecisionRow`]s.
-pub const DECISIONS: Table<9> = Table(3, DecisionRow::OPTIONAL);
+pub const DECISIONS: Table<9, { DecisionRow::OPTIONAL }> = Table(3);
 /// An identity's hash, and the timestamp of its decision. Nothing less exact bounds a lookup: a merge can
 /// put any number of wide decisions into any stretch of time.
-pub const IDENTITIES: Table<2> = Table(4, 0);
+pub const IDENTITIES: Table<2> = Table(4);
 /// See [`tallies`](super::tallies). Most runs of most ledgers have none.
-pub const TALLIES: Table<7> = Table(5, 0);
+pub const TALLIES: Table<7> = Table(5);
 
 /// All that is needed to read a run. It is kept in the manifest: the file is nothing but blocks.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -163,12 +163,18 @@ impl Run {
         self.file.source(Patience::ReadAhead)
     }
 
-    pub fn cursor<const N: usize>(&self, table: Table<N>) -> Cursor<N> {
+    pub fn cursor<const N: usize, const OPTIONAL: Columns>(
+        &self,
+        table: Table<N, OPTIONAL>,
+    ) -> Cursor<N> {
         Cursor::new(self.summary.roots[table.0])
     }
 
     /// A cursor at the first row, for going through them all.
-    pub fn scan<const N: usize>(&self, table: Table<N>) -> io::Result<Cursor<N>> {
+    pub fn scan<const N: usize, const OPTIONAL: Columns>(
+        &self,
+        table: Table<N, OPTIONAL>,
+    ) -> io::Result<Cursor<N>> {
         let mut cursor = self.cursor(table).streaming(&self.file)?;
         cursor.seek(self.source(), &[0; N])?;
         Ok(cursor)

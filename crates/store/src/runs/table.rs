@@ -8,16 +8,13 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::block::{Block, Columns, Draft};
+use super::block::{Block, Columns};
+use super::draft::Draft;
 use super::file::{FileWriter, RunFile, Source, Stream};
 use crate::failure::{Outcome, ensure};
 
-/// A block is closed at this weight, which packs to 3 to 8 KiB. Smaller ones make a lookup cheaper,
-/// and a scan and the table's size dearer.
-const BLOCK_WEIGHT: usize = 9 << 10;
 /// Well above a block that ends in the largest row.
 const BLOCK_BYTES_MAX: u32 = 256 << 10;
-const POINTER_BYTES: usize = 16;
 const HEIGHT_MAX: u8 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,16 +32,16 @@ pub struct Root {
     height: u8,
 }
 
-pub struct TableWriter<const N: usize> {
-    /// The open block of each level, leaves first.
-    drafts: Vec<Draft<N>>,
-    optional: Columns,
+pub struct TableWriter<const N: usize, const OPTIONAL: Columns = 0> {
+    leaf: Draft<N, OPTIONAL>,
+    /// The open block of each level above it.
+    inner: Vec<Draft<N, OPTIONAL>>,
     packed: Vec<u8>,
 }
 
-impl<const N: usize> TableWriter<N> {
-    pub fn new(optional: Columns) -> Self {
-        Self { drafts: vec![Draft::new(optional)], optional, packed: Vec::new() }
+impl<const N: usize, const OPTIONAL: Columns> TableWriter<N, OPTIONAL> {
+    pub fn new() -> Self {
+        Self { leaf: Draft::new(), inner: Vec::new(), packed: Vec::new() }
     }
 
     /// The numbers must not fall.
@@ -55,36 +52,46 @@ impl<const N: usize> TableWriter<N> {
         numbers: [u64; N],
         tail: &[u8],
     ) -> io::Result<()> {
-        let leaf = &mut self.drafts[0];
-        leaf.push(numbers, tail);
-        if leaf.weight() >= BLOCK_WEIGHT { self.close(file, 0) } else { Ok(()) }
+        if self.leaf.push(numbers, tail) { self.close(file, 0) } else { Ok(()) }
     }
 
     fn close(&mut self, file: &mut FileWriter, level: usize) -> io::Result<()> {
-        let Some(last) = self.drafts[level].last() else { return Ok(()) };
-        let mut tail = [0; POINTER_BYTES];
-        borsh::to_writer(&mut tail[..], &self.write(file, level)?)?;
-        if self.drafts.len() == level + 1 {
-            self.drafts.push(Draft::new(self.optional));
-        }
-        let parent = &mut self.drafts[level + 1];
-        parent.push(last, &tail);
-        if parent.weight() >= BLOCK_WEIGHT { self.close(file, level + 1) } else { Ok(()) }
+        let Some((pointer, last)) = self.write(file, level)? else { return Ok(()) };
+        self.add_child(file, level, last, &borsh::to_vec(&pointer)?)
     }
 
-    fn write(&mut self, file: &mut FileWriter, level: usize) -> io::Result<Pointer> {
-        self.drafts[level].pack(&mut self.packed);
-        write_block(file, &self.packed)
+    fn add_child(
+        &mut self,
+        file: &mut FileWriter,
+        level: usize,
+        last: [u64; N],
+        tail: &[u8],
+    ) -> io::Result<()> {
+        if self.inner.len() == level {
+            self.inner.push(Draft::new());
+        }
+        if self.inner[level].push(last, tail) { self.close(file, level + 1) } else { Ok(()) }
+    }
+
+    /// Also returns its last row. None if it has no rows.
+    fn write(
+        &mut self,
+        file: &mut FileWriter,
+        level: usize,
+    ) -> io::Result<Option<(Pointer, [u64; N])>> {
+        let draft = level.checked_sub(1).map_or(&mut self.leaf, |it| &mut self.inner[it]);
+        let Some([_, last]) = draft.first_and_last() else { return Ok(None) };
+        draft.pack(&mut self.packed);
+        Ok(Some((write_block(file, &self.packed)?, last)))
     }
 
     pub fn finish(mut self, file: &mut FileWriter) -> io::Result<Option<Root>> {
         let mut level = 0;
-        while level + 1 < self.drafts.len() {
+        while level < self.inner.len() {
             self.close(file, level)?;
             level += 1;
         }
-        let pointer = self.drafts[level].last().map(|_| self.write(file, level)).transpose()?;
-        Ok(pointer.map(|pointer| Root { pointer, height: level as u8 }))
+        Ok(self.write(file, level)?.map(|(pointer, _)| Root { pointer, height: level as u8 }))
     }
 }
 
@@ -294,7 +301,7 @@ mod tests {
     }
 
     fn write_table(file: &mut FileWriter, tails: Tails, rows: u32) -> Option<Root> {
-        let mut table = TableWriter::new(0b10);
+        let mut table = TableWriter::<2, 0b10>::new();
         for (numbers, tail) in (0..rows).map(|row| row_of(row, tails)) {
             table.push(file, numbers, &tail).unwrap();
         }

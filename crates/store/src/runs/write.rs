@@ -11,6 +11,7 @@ use meridian_model::{TransferId, scatter};
 use meridian_time::Timestamp;
 
 use super::FAN_IN;
+use super::block::Columns;
 use super::file::FileWriter;
 use super::rows::{DecisionRow, PostingRow, unsign};
 use super::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TALLIES, TOTALS, Table};
@@ -29,6 +30,8 @@ const INPUTS_MAX: usize = (2 * FAN_IN).next_power_of_two();
 const FEW_POSTINGS: usize = 4;
 const PREFETCH_AHEAD: usize = 12;
 
+type PostingsWriter = TableWriter<7, { PostingRow::OPTIONAL }>;
+
 struct RunWriter {
     file: FileWriter,
     summary: Summary,
@@ -45,7 +48,7 @@ struct Totals {
 
 impl Totals {
     fn new() -> Self {
-        Self { table: TableWriter::new(TOTALS.1), row: Vec::new(), slots: (0, 0) }
+        Self { table: TableWriter::new(), row: Vec::new(), slots: (0, 0) }
     }
 
     #[inline]
@@ -121,14 +124,14 @@ impl RunWriter {
         Self { file, summary, digests: Digests::default() }
     }
 
-    fn table<const N: usize>(
+    fn table<const N: usize, const OPTIONAL: Columns>(
         &mut self,
-        table: Table<N>,
-        fill: impl FnOnce(&mut TableWriter<N>, &mut Self) -> io::Result<()>,
+        table: Table<N, OPTIONAL>,
+        fill: impl FnOnce(&mut TableWriter<N, OPTIONAL>, &mut Self) -> io::Result<()>,
     ) -> io::Result<()> {
         // Any new transfer may look among the identities, whether or not clients read the past.
         self.file.is_cached |= table.0 == IDENTITIES.0;
-        let mut writer = TableWriter::new(table.1);
+        let mut writer = TableWriter::new();
         fill(&mut writer, self)?;
         self.summary.roots[table.0] = writer.finish(&mut self.file)?;
         Ok(())
@@ -137,7 +140,7 @@ impl RunWriter {
     /// The totals are written along with the postings.
     fn postings(
         &mut self,
-        fill: impl FnOnce(&mut TableWriter<7>, &mut Totals, &mut Self) -> io::Result<()>,
+        fill: impl FnOnce(&mut PostingsWriter, &mut Totals, &mut Self) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut totals = Totals::new();
         self.table(POSTINGS, |postings, run| fill(postings, &mut totals, run))?;
@@ -146,9 +149,9 @@ impl RunWriter {
         Ok(())
     }
 
-    fn merge<const N: usize>(
+    fn merge<const N: usize, const OPTIONAL: Columns>(
         &mut self,
-        table: Table<N>,
+        table: Table<N, OPTIONAL>,
         runs: &[Arc<Run>],
         mut each: impl FnMut(&mut Digests, [u64; N], &[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
@@ -298,7 +301,10 @@ fn prefix<const N: usize>(cursor: &Cursor<N>) -> u128 {
 }
 
 impl<'a, const N: usize> Inputs<'a, N> {
-    fn new(runs: &'a [Arc<Run>], table: Table<N>) -> io::Result<Self> {
+    fn new<const OPTIONAL: Columns>(
+        runs: &'a [Arc<Run>],
+        table: Table<N, OPTIONAL>,
+    ) -> io::Result<Self> {
         let mut cursors = runs.iter().map(|run| run.scan(table)).collect::<io::Result<Vec<_>>>()?;
         let (count, mut prefixes) = (runs.len().next_power_of_two(), [0; INPUTS_MAX]);
         cursors.resize_with(count, || Cursor::new(None));
@@ -389,7 +395,7 @@ fn merge_tallies(mut inputs: Inputs<7>, run: &mut RunWriter) -> io::Result<()> {
 /// What remains of a wallet in the merged run is the sum of what remains of it in each input.
 fn merge_postings(
     mut inputs: Inputs<7>,
-    table: &mut TableWriter<7>,
+    table: &mut PostingsWriter,
     totals: &mut Totals,
     RunWriter { file, digests, .. }: &mut RunWriter,
 ) -> io::Result<()> {
