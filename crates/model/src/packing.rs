@@ -155,10 +155,15 @@ impl<'a> Unpacker<'a> {
     }
 
     /// The change of this wallet's leg, in what [`put_content`] wrote.
-    #[inline]
+    #[inline(always)]
     pub fn change_of(mut self, wallet: WalletId) -> Option<i64> {
-        let mut legs = (0..self.leg_count()?).map_while(|_| self.leg());
-        legs.find(|leg| leg.wallet == wallet).map(|leg| leg.change)
+        for _ in 0..self.leg_count()? {
+            let leg = self.leg()?;
+            if leg.wallet == wallet {
+                return Some(leg.change);
+            }
+        }
+        None
     }
 
     /// Reads what [`put_content`] wrote.

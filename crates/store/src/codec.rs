@@ -21,6 +21,17 @@ fn timestamp_key(timestamp: Timestamp) -> [u8; 8] {
     (timestamp.as_nanos() ^ i64::MIN).to_be_bytes()
 }
 
+/// It keeps the order, and numbers that are near each other stay so on either side of zero.
+#[inline]
+pub fn unsign(number: i64) -> u64 {
+    (number ^ i64::MIN) as u64
+}
+
+#[inline]
+pub fn sign(number: u64) -> i64 {
+    number as i64 ^ i64::MIN
+}
+
 /// Bytes not yet decoded.
 pub struct Input<'a>(pub &'a [u8]);
 

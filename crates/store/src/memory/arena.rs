@@ -147,6 +147,11 @@ impl<T: Pod> Arena<T> {
         &rows[..rows.len().min((self.len - index) as usize)]
     }
 
+    /// All the rows, a chunk at a time.
+    pub fn slices(&self) -> impl Iterator<Item = &[T]> {
+        (0..self.len).step_by(Self::ROWS).map(|first| self.from(first))
+    }
+
     /// Returns the row's index.
     #[inline]
     pub fn push(&mut self, row: T) -> u32 {

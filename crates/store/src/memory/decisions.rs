@@ -5,18 +5,17 @@ use std::hash::BuildHasher;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable, bytes_of};
 use meridian_engine::{Decision, PackedDecision};
-use meridian_model::packing::Unpacker;
-use meridian_model::{Identity, Position, Verdict, prefetch};
+use meridian_model::{Identity, Position, prefetch};
 use meridian_time::Timestamp;
 use siphasher::sip::SipHasher13;
 
 use super::arena::Arena;
 use super::index::HashIndex;
 use super::parity::{Flipped, parity};
-use super::postings::{Link, Postings};
-use super::sort;
+use super::postings::Link;
+use super::sorting::sort;
 use crate::book::{Encoded, Firsts};
-use crate::codec;
+use crate::codec::{self, unsign};
 use crate::host::Host;
 
 const PAGE_BYTES: usize = u16::MAX as usize;
@@ -140,20 +139,18 @@ impl Decisions {
 
     fn checked(&self, row: &Row) -> Result<PackedDecision<'_>, Flipped> {
         let bytes = || &self.pages[row.page()][row.start.into()..=row.end.into()];
-        (row.is_intact() && parity(bytes()) == 0).then(|| self.packed(row)).ok_or(Flipped)
+        (row.is_intact() && parity(bytes()) == 0).then(|| self.packed(row).0).ok_or(Flipped)
     }
 
+    /// With [`Unsaved::padded`].
     #[inline(always)]
-    fn packed(&self, row: &Row) -> PackedDecision<'_> {
-        self.packed_until(row, row.end.into())
-    }
-
-    /// Its content runs on to `end` of the page. A number is much quicker to read with bytes behind it.
-    #[inline(always)]
-    fn packed_until(&self, row: &Row, end: usize) -> PackedDecision<'_> {
+    fn packed(&self, row: &Row) -> (PackedDecision<'_>, &[u8]) {
         let page = &self.pages[row.page()];
-        let encoded = &page[row.start.into()..end.min(page.len())];
-        codec::packed_decision(row.position(), encoded).expect("we encoded it")
+        let decision = codec::packed_decision(row.position(), &page[row.start.into()..]);
+        let decision = decision.expect("we encoded it");
+        let padded = decision.content;
+        let content = &padded[..padded.len() - (page.len() - usize::from(row.end))];
+        (PackedDecision { content, ..decision }, padded)
     }
 
     pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> Result<(), Flipped> {
@@ -170,42 +167,47 @@ impl Decisions {
         Ok(())
     }
 
-    /// For each row its owner's posting, if that is among these and says just what the decision does.
-    pub fn own_postings(&self, postings: &Postings) -> Vec<Option<Link>> {
-        let checked = |row| {
-            let link = Some(self.own_postings[row]).filter(|link| *link < postings.len())?;
-            let (posting, decision) =
-                (&postings.rows[link], self.packed_until(&self.rows[row], PAGE_BYTES));
-            let change = Unpacker(decision.content).change_of(decision.position.identity.owner)?;
-            let is_same = (posting.position(), posting.change) == (decision.position, change);
-            (is_same && decision.verdict == Verdict::Confirmed).then_some(link)
-        };
-        (0..self.len()).map(checked).collect()
+    /// Something of each row, by its number.
+    #[inline(always)]
+    fn map_rows<T>(&self, mut of: impl FnMut(u32, &Row) -> T) -> Vec<T> {
+        let mut all = Vec::with_capacity(self.len() as usize);
+        for rows in self.rows.slices() {
+            let first = all.len() as u32;
+            all.extend(rows.iter().enumerate().map(|(number, row)| of(first + number as u32, row)));
+        }
+        all
     }
 
-    /// Every decision with the number of its row, in the order of positions.
-    pub fn by_position(&self) -> impl Iterator<Item = (usize, PackedDecision<'_>)> {
-        let mut order: Vec<_> =
-            (0..self.len()).map(|row| (self.rows[row].timestamp, row)).collect();
-        let finely = |(_, row): &(_, u32)| self.rows[*row].position();
-        sort(&mut order, |(timestamp, _)| *timestamp, finely);
-        (0..order.len()).map(move |at| {
-            let ahead = |by| &self.rows[order[(at + by as usize).min(order.len() - 1)].1];
-            prefetch(ahead(2 * PREFETCH_AHEAD));
-            let soon = ahead(PREFETCH_AHEAD);
-            prefetch(&self.pages[soon.page()][usize::from(soon.start)]);
-            (order[at].1 as usize, self.packed(ahead(0)))
-        })
+    /// In the order of positions.
+    #[inline(always)]
+    pub fn by_position<E>(&self, mut take: impl FnMut(Unsaved) -> Result<(), E>) -> Result<(), E> {
+        let mut order = self.map_rows(|number, row| (unsign(row.timestamp), number));
+        let position = |it: &(u64, u32)| self.rows[it.1].position();
+        sort(&mut order, |it| it.0, |a, b| position(a).cmp(&position(b)));
+        for (at, &(_, number)) in order.iter().enumerate() {
+            order.get(at + PREFETCH_AHEAD as usize).inspect(|it| prefetch(&self.rows[it.1]));
+            let row = &self.rows[number];
+            let (decision, padded) = self.packed(row);
+            take(Unsaved { decision, padded, own_posting: self.own_postings[number] })?;
+        }
+        Ok(())
     }
 
     /// Every identity's hash with its decision's timestamp, in order.
-    pub fn by_hash(&self, hasher: IdentityHasher) -> Vec<(u64, Timestamp)> {
-        let positions = (0..self.len()).map(|row| self.rows[row].position());
-        let mut pairs: Vec<_> =
-            positions.map(|it| (hasher.hash(it.identity), it.timestamp)).collect();
-        sort(&mut pairs, |(hash, _)| *hash as i64 ^ i64::MIN, |pair| *pair);
+    pub fn by_hash(&self, hasher: IdentityHasher) -> Vec<[u64; 2]> {
+        let mut pairs =
+            self.map_rows(|_, row| [hasher.hash(row.position().identity), unsign(row.timestamp)]);
+        sort(&mut pairs, |it| it[0], |a, b| a[1].cmp(&b[1]));
         pairs
     }
+}
+
+pub struct Unsaved<'a> {
+    pub decision: PackedDecision<'a>,
+    /// Its content and what follows that. A number is much quicker to read with bytes behind it.
+    pub padded: &'a [u8],
+    /// What is probably its owner's posting, or any other number.
+    pub own_posting: Link,
 }
 
 /// Finds the decisions of one memtable by identity.

@@ -7,14 +7,16 @@ mod decisions;
 mod index;
 pub mod parity;
 mod postings;
+mod sorting;
 mod summaries;
 mod tallies;
 mod wallets;
 
 use crate::codec::Opening;
 pub use arena::Words;
-pub use decisions::{DecisionIndex, Decisions, IdentityHasher};
-pub use postings::Postings;
+pub use decisions::{DecisionIndex, Decisions, IdentityHasher, Unsaved};
+pub use postings::{Posting, Postings, WalletOrder};
+pub use sorting::sort;
 pub use summaries::{Summaries, Visitor};
 pub use tallies::Tallies;
 pub use wallets::Wallets;
@@ -54,55 +56,4 @@ impl Memtable {
 pub struct Guide {
     pub decisions: DecisionIndex,
     pub summaries: Summaries,
-}
-
-/// Sorts by a number, and what ties there by `finely`. Hashes and timestamps are spread about evenly,
-/// so one pass deals the rows into buckets of one or two, which leaves little to compare.
-fn sort<T: Copy, F: Ord>(
-    rows: &mut Vec<T>,
-    roughly: impl Fn(&T) -> i64 + Copy,
-    finely: impl Fn(&T) -> F + Copy,
-) {
-    const SMALL: usize = 24;
-    let order = |a: &T, b: &T| roughly(a).cmp(&roughly(b)).then_with(|| finely(a).cmp(&finely(b)));
-    if rows.len() <= SMALL {
-        return rows.sort_unstable_by(order);
-    }
-    let widen = |(low, high): (i64, i64), key: i64| (low.min(key), high.max(key));
-    let (low, high) = rows.iter().map(roughly).fold((i64::MAX, i64::MIN), widen);
-    if low == high {
-        return rows.sort_unstable_by_key(finely);
-    }
-    let shift = (high.abs_diff(low) | 1).ilog2().saturating_sub(rows.len().ilog2());
-    let bucket = |key: i64| (key.wrapping_sub(low) as u64 >> shift) as usize;
-    let mut places = vec![0u32; bucket(high) + 1];
-    rows.iter().for_each(|row| places[bucket(roughly(row))] += 1);
-    let (mut start, mut large) = (0, vec![]);
-    for place in &mut places {
-        let count = std::mem::replace(place, start as u32) as usize;
-        if count > SMALL {
-            large.push(start..start + count);
-        }
-        start += count;
-    }
-    let mut sorted = rows.clone();
-    for row in &*rows {
-        let place = &mut places[bucket(roughly(row))];
-        sorted[*place as usize] = *row;
-        *place += 1;
-    }
-    // The timestamps of one batch lie close together.
-    for bucket in large {
-        let mut crowd = sorted[bucket.clone()].to_vec();
-        sort(&mut crowd, roughly, finely);
-        sorted[bucket].copy_from_slice(&crowd);
-    }
-    for end in 1..sorted.len() {
-        let (row, mut at) = (sorted[end], end);
-        while at > 0 && order(&row, &sorted[at - 1]).is_lt() {
-            (sorted[at], at) = (sorted[at - 1], at - 1);
-        }
-        sorted[at] = row;
-    }
-    *rows = sorted;
 }

@@ -11,10 +11,9 @@ use meridian_time::Timestamp;
 
 use super::arena::Arena;
 use super::parity::{Flips, parity};
-use super::sort;
+use super::sorting::sort_by_digits;
 
 pub const BLOCK: usize = 32;
-const PREFETCH_AHEAD: usize = 24;
 
 /// A posting's place in some memtable.
 pub type Link = u32;
@@ -96,36 +95,31 @@ impl Postings {
         (link < below).then(|| self.intact(link))?.filter(|posting| posting.slot == slot)
     }
 
-    /// Gives each wallet's postings in the order of their positions, by rising slot. `hint` is told of each a little earlier.
-    pub fn by_wallet<E>(
-        &self,
-        hint: impl Fn(Link),
-        mut take: impl FnMut(Slot, &[(&Posting, Link)]) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let key = |link| u64::from(self.rows[link].slot) << 32 | u64::from(link);
-        let mut order: Vec<u64> = (0..self.rows.len()).map(key).collect();
-        radsort::sort_by_key(&mut order, |key| (key >> 32) as Slot);
-        let mut ahead = order.iter().skip(PREFETCH_AHEAD);
-        let (mut postings, mut by_time) = (Vec::new(), Vec::new());
-        for keys in order.chunk_by(|a, b| a >> 32 == b >> 32) {
-            postings.clear();
-            for key in keys {
-                if let Some(later) = ahead.next() {
-                    self.rows[*later as Link].prefetch();
-                    hint(*later as Link);
-                }
-                postings.push((&self.rows[*key as Link], *key as Link));
-            }
-            if !postings.is_sorted_by(|a, b| a.0.timestamp < b.0.timestamp) {
-                by_time.clear();
-                by_time.extend(postings.drain(..).map(|(posting, link)| (posting.timestamp, link)));
-                sort(&mut by_time, |it| it.0, |it| self.rows[it.1].position());
-                postings.extend(by_time.iter().map(|&(_, link)| (&self.rows[link], link)));
-            }
-            take((keys[0] >> 32) as Slot, &postings)?;
-        }
-        Ok(())
+    #[inline]
+    pub fn get(&self, link: Link) -> &Posting {
+        &self.rows[link]
     }
+
+    /// By rising slot, and each wallet's in their order of arrival.
+    pub fn by_wallet(&self) -> Vec<WalletOrder> {
+        let (mut order, mut slots) = (Vec::with_capacity(self.len() as usize), 0);
+        for rows in self.rows.slices() {
+            let first = order.len() as Link;
+            order.extend(rows.iter().enumerate().map(|(number, row)| {
+                slots |= row.slot;
+                WalletOrder { slot: row.slot, link: first + number as Link }
+            }));
+        }
+        sort_by_digits(&mut order, Slot::BITS - slots.leading_zeros(), |it| it.slot.into());
+        order
+    }
+}
+
+#[derive(Clone, Copy)]
+#[repr(align(8))]
+pub struct WalletOrder {
+    pub slot: Slot,
+    pub link: Link,
 }
 
 #[test]

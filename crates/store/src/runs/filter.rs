@@ -74,34 +74,55 @@ fn check_word(line: &Line, number: u64, salt: u64) -> u64 {
     xxh3_64(bytemuck::cast_slice(&words))
 }
 
-/// Appends the filter of all the hashes that these cursors have yet to pass, and returns its offset.
+/// The lines that are being built.
+pub struct Window<'a> {
+    lines: &'a mut [Line],
+    first: u64,
+    all: u64,
+}
+
+impl Window<'_> {
+    /// False if the hash belongs to another window.
+    #[inline(always)]
+    pub fn add(&mut self, hash: u64) -> bool {
+        let line = self.lines.get_mut(line_of(hash, self.all).wrapping_sub(self.first) as usize);
+        let set = |line: &mut Line| {
+            line.iter_mut().zip(bits_of(hash)).for_each(|(word, bit)| *word |= bit.to_le())
+        };
+        line.map(set).is_some()
+    }
+
+    /// Returns how many it has taken.
+    pub fn add_from(&mut self, hashes: &mut Cursor<2>, source: Source) -> io::Result<u64> {
+        let mut count = 0;
+        while hashes.numbers().is_some_and(|&[hash, _]| self.add(hash)) {
+            hashes.advance(source)?;
+            count += 1;
+        }
+        Ok(count)
+    }
+}
+
+/// Appends a filter, and returns its offset. `fill` adds the next hashes, in order, and returns how many.
 pub fn write(
     file: &mut FileWriter,
     identities: u64,
     salt: u64,
-    inputs: &mut [(Cursor<2>, Source)],
+    mut fill: impl FnMut(&mut Window) -> io::Result<u64>,
 ) -> io::Result<u64> {
-    let (offset, lines) = (file.offset().next_multiple_of(LINE_BYTES), lines_for(identities));
+    let (offset, all) = (file.offset().next_multiple_of(LINE_BYTES), lines_for(identities));
     file.append(&[0; LINE_BYTES as usize][..(offset - file.offset()) as usize])?;
-    let mut window = Vec::new();
-    for first in (0..lines).step_by(WINDOW_LINES as usize) {
-        window.clear();
-        window.resize(WINDOW_LINES.min(lines - first) as usize, [0; LINE_WORDS]);
-        for (hashes, source) in &mut *inputs {
-            while let Some(&[hash, _]) = hashes.numbers()
-                && let Some(line) =
-                    window.get_mut(line_of(hash, lines).wrapping_sub(first) as usize)
-            {
-                line.iter_mut().zip(bits_of(hash)).for_each(|(word, bit)| *word |= bit.to_le());
-                hashes.advance(*source)?;
-            }
-        }
-        for (number, line) in (first..).zip(&mut window) {
+    let (mut lines, mut added) = (Vec::new(), 0);
+    for first in (0..all).step_by(WINDOW_LINES as usize) {
+        lines.clear();
+        lines.resize(WINDOW_LINES.min(all - first) as usize, [0; LINE_WORDS]);
+        added += fill(&mut Window { lines: &mut lines, first, all })?;
+        for (number, line) in (first..).zip(&mut lines) {
             line[7] = check_word(line, number, salt).to_le();
         }
-        file.append(bytemuck::cast_slice(&window))?;
+        file.append(bytemuck::cast_slice(&lines))?;
     }
-    ensure(inputs.iter().all(|it| it.0.numbers().is_none()), "hashes are out of order")?;
+    ensure(added == identities, "hashes are out of order")?;
     Ok(offset)
 }
 

@@ -14,19 +14,8 @@ use meridian_model::{Identity, Leg, Position, Reason, Verdict, WalletId};
 use meridian_time::{Span, Timestamp};
 
 use super::block::Columns;
-use crate::codec::{Input, put_signed, put_unsigned};
+use crate::codec::{Input, put_signed, put_unsigned, sign, unsign};
 use crate::failure::ensure;
-
-/// It keeps the order, and numbers that are near each other stay so on either side of zero.
-#[inline]
-pub fn unsign(number: i64) -> u64 {
-    (number ^ i64::MIN) as u64
-}
-
-#[inline]
-pub fn sign(number: u64) -> i64 {
-    number as i64 ^ i64::MIN
-}
 
 #[inline]
 fn position_row(Position { timestamp, identity }: Position) -> [u64; 4] {
@@ -123,27 +112,41 @@ fn as_payment(owner: WalletId, content: &[u8]) -> Option<(u64, Leg, &[u8])> {
 impl DecisionRow {
     pub const OPTIONAL: Columns = 0b110000000;
 
-    /// Replaces the contents of `tail`.
-    #[inline]
-    pub fn new(decision: &PackedDecision, has_nameless_posting: bool, tail: &mut Vec<u8>) -> Self {
-        let [timestamp, owner, high, low] = position_row(decision.position);
-        let whole = (IS_NO_PAYMENT, Leg { wallet: 0, change: 0 }, decision.content);
-        let (mut form, other, rest) = as_payment(owner, decision.content).unwrap_or(whole);
-        form |= u64::from(has_nameless_posting) * HAS_NAMELESS_POSTING;
-        tail.clear();
-        if decision.backdated != Span::ZERO {
-            form |= IS_BACKDATED;
-            put_signed(tail, decision.backdated.as_nanos());
-        }
-        if let Verdict::Declined { wallet } = decision.verdict {
-            form |= IS_DECLINED | u64::from(Reason::code(decision.reason) - 1) << REASON_SHIFT;
-            put_unsigned(tail, wallet);
-        }
-        if !rest.is_empty() {
-            tail.extend_from_slice(rest);
+    /// Also returns its tail. `padded` begins with the content.
+    #[inline(always)]
+    pub fn new<'a>(
+        decision: &PackedDecision<'a>,
+        padded: &'a [u8],
+        scratch: &'a mut Vec<u8>,
+    ) -> (Self, &'a [u8]) {
+        let ([timestamp, owner, high, low], content) =
+            (position_row(decision.position), decision.content);
+        let payment = as_payment(owner, padded).and_then(|(form, other, rest)| {
+            Some((form, other, content.get(padded.len() - rest.len()..)?))
+        });
+        let (mut form, other, mut tail) =
+            payment.unwrap_or((IS_NO_PAYMENT, Leg { wallet: 0, change: 0 }, content));
+        if decision.verdict != Verdict::Confirmed || decision.backdated != Span::ZERO {
+            scratch.clear();
+            if decision.backdated != Span::ZERO {
+                form |= IS_BACKDATED;
+                put_signed(scratch, decision.backdated.as_nanos());
+            }
+            if let Verdict::Declined { wallet } = decision.verdict {
+                form |= IS_DECLINED | u64::from(Reason::code(decision.reason) - 1) << REASON_SHIFT;
+                put_unsigned(scratch, wallet);
+            }
+            scratch.extend_from_slice(tail);
+            tail = scratch;
         }
         let (Serial { term, sequence }, change) = (decision.attempt, other.change as u64);
-        Self([timestamp, owner, high, low, term, sequence, form, other.wallet, change])
+        (Self([timestamp, owner, high, low, term, sequence, form, other.wallet, change]), tail)
+    }
+
+    #[inline]
+    pub fn with_nameless_posting(mut self) -> Self {
+        self.0[6] |= HAS_NAMELESS_POSTING;
+        self
     }
 
     /// Not above the row of the decision at this position, and above all earlier ones.
@@ -254,8 +257,11 @@ mod tests {
                 outcome: Outcome { verdict, timestamp: Timestamp::MAX, reason },
                 attempt: Serial { term: u64::MAX, sequence: 3 },
             };
-            let (mut tail, mut scratch) = (vec![], vec![]);
-            let row = DecisionRow::new(&original.pack(&mut scratch), false, &mut tail);
+            let (mut content, mut scratch) = (vec![], vec![]);
+            let packed = original.pack(&mut content);
+            let padded = [packed.content, &[3; 9]].concat();
+            let (row, tail) = DecisionRow::new(&packed, &padded, &mut scratch);
+            let mut tail = tail.to_vec();
             let read = |row: DecisionRow, tail: &[u8]| {
                 let decision = codec::unpack(&row.decision(tail, &mut vec![])?);
                 io::Result::Ok((row.own_change(tail), decision?))

@@ -12,13 +12,13 @@ use meridian_time::Timestamp;
 use super::block::Columns;
 use super::file::{Prefix, RunFile, RunFolder, Source};
 use super::filter::{Filter, Origin};
-use super::rows::{DecisionRow, PostingRow, sign};
+use super::rows::{DecisionRow, PostingRow};
 use super::sieve::{Share, Sieve};
 use super::stub::Stub;
 use super::table::{Cursor, Root};
 use crate::book::{Encoded, Firsts};
 use crate::cache::Patience;
-use crate::codec::{self, Input, Opening};
+use crate::codec::{self, Input, Opening, sign};
 use crate::failure::{Outcome, damaged, ensure};
 use crate::memory::Wallets;
 

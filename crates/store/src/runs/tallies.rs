@@ -7,11 +7,11 @@ use meridian_engine::{HoldSums, Tally, TallyIndex, TallyKey, TallyRange};
 use meridian_time::Timestamp;
 
 use super::file::Source;
-use super::rows::{sign, unsign};
 use super::run::TALLIES;
 use super::table::Cursor;
 use super::{Bookmarks, RunArchive};
 use crate::cache::Patience;
+use crate::codec::{sign, unsign};
 
 pub fn row([a, b, c, d, e, f]: TallyKey, sum: i64) -> [u64; 7] {
     [a, b, c, d, e, f, unsign(sum)]

@@ -37,9 +37,14 @@ impl RunArchive {
             inputs.push((run.scan(IDENTITIES)?, run.source()));
         }
         // A sieve with no line could not be asked.
-        let identities = identities.max(1);
+        let (padding, identities) = (u64::from(identities == 0), identities.max(1));
         let origin = Origin { history: self.history(), seed: self.hasher.seed() };
-        let offset = filter::write(&mut file, identities, origin.bound_salt(), &mut inputs)?;
+        let offset = filter::write(&mut file, identities, origin.bound_salt(), |window| {
+            let mut inputs = inputs.iter_mut();
+            inputs.try_fold(padding, |sum, (hashes, source)| {
+                Ok(sum + window.add_from(hashes, *source)?)
+            })
+        })?;
         let (file, sieves) = (file.finish_unsynced()?, &self.folder.sieves);
         let filter = Filter::locate(&file, offset, identities, origin)?;
         let share = sieves.enrol(self.group, filter, true);

@@ -1,34 +1,31 @@
 //! Making a run, from a memtable or from older runs. A merge is one pass in constant memory.
 
 mod archived;
+mod checkpoint;
 
-use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 
-use meridian_engine::{Slot, TallyKey, posting_digest, tally_digest};
+use meridian_engine::{PackedDecision, Slot, TallyKey, posting_digest, tally_digest};
 use meridian_model::{TransferId, scatter};
 use meridian_time::Timestamp;
 
 use super::FAN_IN;
 use super::block::Columns;
 use super::file::FileWriter;
-use super::rows::{DecisionRow, PostingRow, unsign};
+use super::rows::{DecisionRow, PostingRow};
 use super::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TALLIES, TOTALS, Table};
 use super::table::{Cursor, TableWriter};
 use super::{filter, tallies};
 use crate::cache::Patience;
 use crate::codec;
 use crate::failure::{Outcome, ensure};
-use crate::memory::{IdentityHasher, Memtable};
 pub use archived::{base, stub};
+pub use checkpoint::from_memtable;
 
 const TOTALS_ROW_BYTES: usize = 2_048;
 /// More than any merge has, and a power of two.
 const INPUTS_MAX: usize = (2 * FAN_IN).next_power_of_two();
-/// A wallet with more postings than this in one checkpoint has no nameless ones.
-const FEW_POSTINGS: usize = 4;
-const PREFETCH_AHEAD: usize = 12;
 
 type PostingsWriter = TableWriter<7, { PostingRow::OPTIONAL }>;
 
@@ -95,13 +92,12 @@ impl Digests {
         digest
     }
 
-    #[inline]
-    fn add_decision(&mut self, row: DecisionRow, tail: &[u8], digest: u64) {
-        self.history = self.history.wrapping_add(digest);
-        if row.has_nameless_posting() {
-            let pair = pair_digest(row.position().timestamp, row.own_change(tail).unwrap_or(0));
-            self.unpaired = self.unpaired.wrapping_sub(pair);
-        }
+    /// `nameless` is the change of its nameless posting, if it has one.
+    #[inline(always)]
+    fn add_decision(&mut self, decision: &PackedDecision, nameless: Option<i64>) {
+        self.history = self.history.wrapping_add(decision.digest());
+        let pair = nameless.map_or(0, |it| pair_digest(decision.position.timestamp, it));
+        self.unpaired = self.unpaired.wrapping_sub(pair);
     }
 }
 
@@ -184,26 +180,27 @@ impl RunWriter {
         })
     }
 
-    fn finish(self) -> io::Result<Run> {
-        ensure(self.digests.unpaired == 0, "nameless postings differ from their decisions")?;
-        // No book has this file yet. If it cannot be read back, it is the write that has failed.
-        let path = self.file.path().to_owned();
-        self.add_filter().writing(&path)
+    /// The filter must be in one piece, so it is made last, from the identities just written.
+    fn finish(mut self) -> io::Result<Run> {
+        let written = self.file.reader()?;
+        let (written, mut hashes) =
+            (written.source(Patience::ReadAhead), Cursor::new(self.summary.roots[IDENTITIES.0]));
+        hashes.seek(written, &[0, 0]).writing(self.file.path())?;
+        self.finish_with(|window| window.add_from(&mut hashes, written))
     }
 
-    fn add_filter(self) -> io::Result<Run> {
-        let Self { mut file, mut summary, digests } = self;
+    fn finish_with(
+        mut self,
+        hashes: impl FnMut(&mut filter::Window) -> io::Result<u64>,
+    ) -> io::Result<Run> {
+        ensure(self.digests.unpaired == 0, "nameless postings differ from their decisions")?;
+        let (path, Self { file, summary, digests }) = (self.file.path().to_owned(), &mut self);
         summary.history = digests.history.wrapping_add(summary.names);
-        // The filter must be in one piece, so it is made last, from the identities just written.
-        let written = file.reader()?;
-        let written = written.source(Patience::ReadAhead);
-        let mut hashes = Cursor::new(summary.roots[IDENTITIES.0]);
-        hashes.seek(written, &[0, 0])?;
-        let origin = filter::Origin { history: summary.history, seed: file.seed() };
-        let salt = origin.bound_salt();
+        let salt = filter::Origin { history: summary.history, seed: file.seed() }.bound_salt();
+        // No book has this file yet. If it cannot be read back, it is the write that has failed.
         summary.filter_offset =
-            filter::write(&mut file, summary.decisions, salt, &mut [(hashes, written)])?;
-        Self { file, summary, digests }.close()
+            filter::write(file, summary.decisions, salt, hashes).writing(&path)?;
+        self.close().writing(&path)
     }
 
     fn close(self) -> io::Result<Run> {
@@ -214,71 +211,6 @@ impl RunWriter {
         let summary = Summary { bytes: file.bytes, checksum, seeded_checksum, ..summary };
         Run::new(file, summary, sums.seed, &folder)
     }
-}
-
-pub fn from_memtable(
-    file: FileWriter,
-    memtable: &Memtable,
-    hasher: IdentityHasher,
-) -> io::Result<Run> {
-    let mut run = RunWriter::new(file, 0);
-    run.table(OPENINGS, |table, run| {
-        let mut openings = memtable.openings.iter();
-        openings.try_for_each(|it| table.push(&mut run.file, [it.first.into()], &it.encode()))
-    })?;
-    let own_postings = memtable.decisions.own_postings(&memtable.postings);
-    let is_nameless = vec![Cell::new(false); memtable.postings.len() as usize];
-    own_postings.iter().flatten().for_each(|link| is_nameless[*link as usize].set(true));
-    let hint = |link| meridian_model::prefetch(&is_nameless[link as usize]);
-    run.postings(|table, totals, RunWriter { file, summary, digests }| {
-        memtable.postings.by_wallet(hint, |slot, postings| {
-            let mut sum =
-                postings.iter().fold(0i64, |sum, posting| sum.wrapping_add(posting.0.change));
-            totals.push(file, slot.into(), sum)?;
-            let mut previous = None;
-            for (number, &(posting, link)) in postings.iter().enumerate() {
-                // A hot wallet's postings have left the cache again by now.
-                postings.get(number + PREFETCH_AHEAD).inspect(|later| later.0.prefetch());
-                let (position, change) = (posting.position(), posting.change);
-                let is_first = previous.replace(position.timestamp) != Some(position.timestamp);
-                let is_nameless = &is_nameless[link as usize];
-                is_nameless.set(is_nameless.get() & is_first & (postings.len() <= FEW_POSTINGS));
-                let row = PostingRow::new(slot, position, !is_nameless.get(), sum);
-                table.push(file, row.0, &[])?;
-                summary.newest = summary.newest.max(position.timestamp);
-                let written = digests.add_posting(row, change);
-                let name = posting_digest(slot, position, change).wrapping_sub(written);
-                summary.names = summary.names.wrapping_add(name);
-                sum = sum.wrapping_sub(change);
-            }
-            Ok(())
-        })
-    })?;
-    let mut tail = vec![];
-    run.table(DECISIONS, |table, RunWriter { file, summary, digests }| {
-        memtable.decisions.by_position().try_for_each(|(number, decision)| {
-            let has_nameless =
-                own_postings[number].is_some_and(|link| is_nameless[link as usize].get());
-            let (row, position) =
-                (DecisionRow::new(&decision, has_nameless, &mut tail), decision.position);
-            digests.add_decision(row, &tail, decision.digest());
-            summary.decisions += 1;
-            summary.newest = summary.newest.max(position.timestamp);
-            summary.lowest_id = summary.lowest_id.min(position.identity.id);
-            summary.highest_id = summary.highest_id.max(position.identity.id);
-            table.push(file, row.0, &tail)
-        })
-    })?;
-    let mut tallies = memtable.tallies.iter();
-    let sum = memtable.tallies.iter().fold(0i64, |sum, (_, amount)| sum.wrapping_add(amount));
-    run.tallies(sum, || Ok(tallies.next()))?;
-    run.table(IDENTITIES, |table, run| {
-        let mut pairs = memtable.decisions.by_hash(hasher).into_iter();
-        pairs.try_for_each(|(hash, at)| {
-            table.push(&mut run.file, [hash, unsign(at.as_nanos())], &[])
-        })
-    })?;
-    run.finish()
 }
 
 /// The same table of several runs, read as one.
@@ -368,8 +300,9 @@ pub fn from_runs(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<Run> {
     run.merge(OPENINGS, runs, |_, _, _| Ok(()))?;
     let mut scratch = vec![];
     run.merge(DECISIONS, runs, |digests, row, tail| {
-        let digest = DecisionRow(row).decision(tail, &mut scratch)?.digest();
-        digests.add_decision(DecisionRow(row), tail, digest);
+        let row = DecisionRow(row);
+        let nameless = row.has_nameless_posting().then(|| row.own_change(tail).unwrap_or(0));
+        digests.add_decision(&row.decision(tail, &mut scratch)?, nameless);
         Ok(())
     })?;
     merge_tallies(Inputs::new(runs, TALLIES)?, &mut run)?;
