@@ -75,9 +75,17 @@ pub fn decision_bytes_max(decision: &PackedDecision) -> usize {
     1 + 4 * 9 + decision.content.len()
 }
 
-/// Writes all of a decision but its position, as a memtable keeps it.
+/// Writes all of a decision but its position.
 #[inline]
 pub fn put_decision(out: &mut Vec<u8>, decision: &PackedDecision) {
+    put_unsigned(out, decision.attempt.term);
+    put_unsigned(out, decision.attempt.sequence);
+    put_verdict(out, decision);
+    out.extend_from_slice(decision.content);
+}
+
+#[inline]
+pub fn put_verdict(out: &mut Vec<u8>, decision: &PackedDecision) {
     match decision.verdict {
         Verdict::Confirmed => out.push(CONFIRMED),
         Verdict::Declined { wallet } => {
@@ -86,23 +94,26 @@ pub fn put_decision(out: &mut Vec<u8>, decision: &PackedDecision) {
             put_signed(out, decision.backdated.as_nanos());
         }
     }
-    put_unsigned(out, decision.attempt.term);
-    put_unsigned(out, decision.attempt.sequence);
-    out.extend_from_slice(decision.content);
+}
+
+/// Takes the verdict off the front of a confirmed decision's content.
+#[inline]
+pub fn with_verdict(mut decision: PackedDecision) -> Option<PackedDecision> {
+    let mut input = Unpacker(decision.content);
+    let [code] = input.array()?;
+    if code != CONFIRMED {
+        decision.reason = Some(Reason::from_code(code)?);
+        decision.verdict = Verdict::Declined { wallet: input.unsigned()? };
+        decision.backdated = Span::from_nanos(input.signed()?);
+    }
+    Some(PackedDecision { content: input.0, ..decision })
 }
 
 /// The content is all the rest of the bytes.
-#[inline(always)]
-pub fn packed_decision(position: Position, bytes: &[u8]) -> Option<PackedDecision<'_>> {
+fn packed_decision(position: Position, bytes: &[u8]) -> Option<PackedDecision<'_>> {
     let mut input = Unpacker(bytes);
-    let (verdict, reason) = match input.array()? {
-        [CONFIRMED] => (Verdict::Confirmed, None),
-        [code] => (Verdict::Declined { wallet: input.unsigned()? }, Some(Reason::from_code(code)?)),
-    };
-    let backdated =
-        Span::from_nanos(if verdict == Verdict::Confirmed { 0 } else { input.signed()? });
     let attempt = Serial { term: input.unsigned()?, sequence: input.unsigned()? };
-    Some(PackedDecision { position, verdict, reason, backdated, attempt, content: input.0 })
+    with_verdict(PackedDecision::confirmed(position, attempt, input.0))
 }
 
 pub fn decision(position: Position, bytes: &[u8]) -> io::Result<Decision> {

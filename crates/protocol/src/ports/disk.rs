@@ -32,6 +32,13 @@ pub struct Account {
     pub balance: i64,
 }
 
+/// The wallet that a posting went to, as it was before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Posted {
+    pub wallet: WalletId,
+    pub balance: i64,
+}
+
 /// Tells apart the attempts that one group coordinates, in the order it opened them.
 #[derive(
     Clone,
@@ -233,7 +240,7 @@ pub trait Book {
     fn open(&mut self, at: Timestamp, terms: Terms, wallets: &[WalletId]);
 
     /// Postings come nearly, but not exactly, in the order of their positions.
-    fn post(&mut self, slot: Slot, position: Position, change: i64);
+    fn post(&mut self, slot: Slot, position: Position, change: i64) -> Posted;
     /// None of the wallet's postings is above this. It needs no disk.
     fn ceiling(&self, slot: Slot) -> Timestamp;
     /// The opening balance plus the postings at or below `at`.

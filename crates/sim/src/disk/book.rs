@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use meridian_engine::{
     Account, Amendments, Book, Damage, Decision, JournalPage, PackedDecision, Paged, PagingIn,
-    Read, Slot, TallyIndex, TallyKey, TallyRange, Unreadable, posting_digest, tally_digest,
+    Posted, Read, Slot, TallyIndex, TallyKey, TallyRange, Unreadable, posting_digest, tally_digest,
 };
 use meridian_model::packing::Unpacker;
 use meridian_model::{Identity, Position, StatementLine, Terms, Total, WalletId, scatter};
@@ -304,13 +304,15 @@ impl Book for MemoryBook {
         }
     }
 
-    fn post(&mut self, slot: Slot, position: Position, change: i64) {
+    fn post(&mut self, slot: Slot, position: Position, change: i64) -> Posted {
         let live = &mut self.0.lock().live;
         let earlier = live.postings[slot as usize].insert(position, change);
         assert_eq!(earlier, None, "{position:?} was posted twice");
         live.sums[slot as usize] = live.sums[slot as usize].wrapping_add(change);
-        let balance = &mut live.accounts[slot as usize].balance;
+        let Account { wallet, balance, .. } = &mut live.accounts[slot as usize];
+        let before = Posted { wallet: *wallet, balance: *balance };
         *balance = balance.checked_add(change).expect("a posting overflows no balance");
+        before
     }
 
     fn ceiling(&self, slot: Slot) -> Timestamp {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use meridian_engine::{
     Account, Amendments, Book, CopyProgress, Damage, Decision, Disk, Entry, JournalPage,
-    PackedDecision, PagingIn, Read, Slot, TallyKey, TallyRange, Unreadable,
+    PackedDecision, PagingIn, Posted, Read, Slot, TallyKey, TallyRange, Unreadable,
 };
 use meridian_model::{GroupId, Identity, NodeId, Position, StatementLine, Terms, Total, WalletId};
 use meridian_time::Timestamp;
@@ -105,8 +105,10 @@ impl Book for NodeBook {
         self.write(|it| it.open(at, terms, wallets));
     }
 
-    fn post(&mut self, slot: Slot, position: Position, change: i64) {
-        self.write(|it| it.post(slot, position, change));
+    fn post(&mut self, slot: Slot, position: Position, change: i64) -> Posted {
+        let Account { wallet, balance, .. } = self.account(slot);
+        self.write(|it| _ = it.post(slot, position, change));
+        Posted { wallet, balance }
     }
 
     /// The store's may be higher than the model's.

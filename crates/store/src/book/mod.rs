@@ -24,8 +24,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use meridian_engine::{
-    Account, Amendments, Damage, Decision, JournalPage, PackedDecision, PagingIn, Read, Slot,
-    TallyIndex, TallyKey, TallyRange, Unreadable,
+    Account, Amendments, Damage, Decision, JournalPage, PackedDecision, PagingIn, Posted, Read,
+    Slot, TallyIndex, TallyKey, TallyRange, Unreadable,
 };
 use meridian_model::{
     Identity, NodeId, OPEN_WALLETS_MAX, Position, StatementLine, Terms, Total, WalletId,
@@ -182,7 +182,7 @@ impl meridian_engine::Book for Book {
         self.wallets.find(wallet)
     }
 
-    #[inline]
+    #[inline(always)]
     fn account(&self, slot: Slot) -> Account {
         self.wallets.account(slot)
     }
@@ -222,10 +222,9 @@ impl meridian_engine::Book for Book {
         }
     }
 
-    #[inline]
-    fn post(&mut self, slot: Slot, position: Position, change: i64) {
-        self.refresh();
-        self.wallets.post(slot, position, change, &mut self.active.postings);
+    #[inline(always)]
+    fn post(&mut self, slot: Slot, position: Position, change: i64) -> Posted {
+        self.wallets.post(slot, position, change, &mut self.active.postings)
     }
 
     #[inline]
@@ -408,8 +407,7 @@ impl meridian_engine::Book for Book {
 
     #[inline]
     fn decide_packed(&mut self, decision: &PackedDecision) {
-        self.refresh();
-        self.active.decisions.push(decision, self.active.postings.latest_own.take());
+        self.active.decisions.push(decision, self.active.postings.latest_own);
     }
 
     fn decision(&self, identity: Identity) -> Result<Option<Decision>, Unreadable> {

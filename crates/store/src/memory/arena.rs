@@ -153,25 +153,30 @@ impl<T: Pod> Arena<T> {
     }
 
     /// Returns the row's index.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, row: T) -> u32 {
         let index = self.len;
         self.len = index.checked_add(1).expect("an arena holds under 2^32 rows");
         let (chunk, at) = (index as usize / Self::ROWS, index as usize % Self::ROWS);
         if at == 0 {
-            self.chunks.push(take_chunk());
+            self.grow();
         }
         let place = &mut bytemuck::cast_slice_mut(&mut self.chunks[chunk][..Self::WORDS])[at];
         meridian_model::prefetch_beyond(place, WRITE_AHEAD_BYTES);
         *place = row;
         index
     }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.chunks.push(take_chunk());
+    }
 }
 
 impl<T: Pod> Index<u32> for Arena<T> {
     type Output = T;
 
-    #[inline]
+    #[inline(always)]
     fn index(&self, index: u32) -> &T {
         assert!(index < self.len, "no such row");
         let chunk = &self.chunks[index as usize / Self::ROWS];
@@ -180,7 +185,7 @@ impl<T: Pod> Index<u32> for Arena<T> {
 }
 
 impl<T: Pod> IndexMut<u32> for Arena<T> {
-    #[inline]
+    #[inline(always)]
     fn index_mut(&mut self, index: u32) -> &mut T {
         assert!(index < self.len, "no such row");
         let chunk = &mut self.chunks[index as usize / Self::ROWS];

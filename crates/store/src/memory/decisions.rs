@@ -4,14 +4,14 @@ use std::hash::BuildHasher;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable, bytes_of};
-use meridian_engine::{Decision, PackedDecision};
-use meridian_model::{Identity, Position, prefetch};
+use meridian_engine::{Decision, PackedDecision, Serial};
+use meridian_model::{Identity, Position, Verdict, prefetch};
 use meridian_time::Timestamp;
 use siphasher::sip::SipHasher13;
 
 use super::arena::Arena;
 use super::index::HashIndex;
-use super::parity::{Flipped, parity};
+use super::parity::{Flipped, parity, parity_of_word};
 use super::postings::Link;
 use super::sorting::sort;
 use crate::book::{Encoded, Firsts};
@@ -54,20 +54,19 @@ struct Row {
     timestamp: i64,
     owner: u64,
     id: [u64; 2],
-    page: [u8; 3],
-    /// Of the row. That of its bytes in the page is at their `end`.
-    parity: u8,
+    attempt: [u64; 2],
+    /// See [`Unsaved::own_posting`].
+    own_posting: Link,
+    /// Where its bytes are: its content, and before that its [verdict](codec::put_verdict) unless it is confirmed.
+    page: u32,
     start: u16,
-    end: u16,
+    length: u16,
+    is_confirmed: u16,
+    /// Of those bytes, and of the row.
+    parities: [u8; 2],
 }
 
 impl Row {
-    #[inline]
-    fn page(&self) -> usize {
-        let [low, middle, high] = self.page;
-        u32::from_le_bytes([low, middle, high, 0]) as usize
-    }
-
     #[inline]
     fn is_intact(&self) -> bool {
         parity(bytes_of(self)) == 0
@@ -86,8 +85,6 @@ impl Row {
 pub struct Decisions {
     rows: Arena<Row>,
     pages: Vec<Vec<u8>>,
-    /// For each row, what is probably its owner's posting.
-    own_postings: Arena<Link>,
     /// The oldest and newest timestamp of every [`ZONE_ROWS`] rows. Arrival is nearly in order, so
     /// a page of the journal looks into few zones.
     zones: Vec<(Timestamp, Timestamp)>,
@@ -99,57 +96,76 @@ impl Decisions {
     }
 
     pub fn content_bytes(&self) -> usize {
-        self.pages.iter().map(Vec::len).sum::<usize>() - self.len() as usize
+        self.pages.iter().map(Vec::len).sum()
     }
 
-    #[inline]
-    pub fn push(&mut self, decision: &PackedDecision, own_posting: Option<Link>) {
-        self.own_postings.push(own_posting.unwrap_or(Link::MAX));
-        let room = codec::decision_bytes_max(decision) + 1;
-        assert!(room <= PAGE_BYTES, "a checked transfer is not this large");
+    #[inline(always)]
+    pub fn push(&mut self, decision: &PackedDecision, own_posting: Link) {
+        let room = codec::decision_bytes_max(decision);
         if self.pages.last().is_none_or(|page| page.len() + room > PAGE_BYTES) {
-            // The first page grows by itself, since most of 2,000 small books never fill it.
-            self.pages.push(Vec::with_capacity(if self.pages.is_empty() { 0 } else { PAGE_BYTES }));
+            self.add_page(room);
         }
         let number = self.pages.len() - 1;
         let page = &mut self.pages[number];
-        let start = page.len() as u16;
+        let (start, is_confirmed) = (page.len(), decision.verdict == Verdict::Confirmed);
         meridian_model::prefetch_end(page);
-        codec::put_decision(page, decision);
-        let Position { timestamp, identity } = decision.position;
-        let [low, middle, high, 0] = (number as u32).to_le_bytes() else {
-            panic!("a memtable holds under a terabyte")
-        };
-        let row = Row {
+        let mut bytes_parity = parity(decision.content);
+        if !is_confirmed {
+            codec::put_verdict(page, decision);
+            bytes_parity ^= parity(&page[start..]);
+        }
+        page.extend_from_slice(decision.content);
+        let (Position { timestamp, identity }, Serial { term, sequence }) =
+            (decision.position, decision.attempt);
+        let (id, length) = (bytemuck::cast::<_, [u64; 2]>(identity.id), page.len() - start);
+        let small =
+            (number ^ start ^ length ^ usize::from(is_confirmed)) as u64 ^ u64::from(own_posting);
+        let fields =
+            timestamp.as_nanos() as u64 ^ identity.owner ^ id[0] ^ id[1] ^ term ^ sequence ^ small;
+        let row = self.rows.push(Row {
             timestamp: timestamp.as_nanos(),
             owner: identity.owner,
-            id: bytemuck::cast(identity.id),
-            page: [low, middle, high],
-            parity: 0,
-            start,
-            end: page.len() as u16,
-        };
-        page.push(parity(&page[start.into()..]));
-        let row = self.rows.push(Row { parity: parity(bytes_of(&row)), ..row });
+            id,
+            attempt: [term, sequence],
+            own_posting,
+            page: number as u32,
+            start: start as u16,
+            length: length as u16,
+            is_confirmed: is_confirmed.into(),
+            parities: [bytes_parity, bytes_parity ^ parity_of_word(fields)],
+        });
         match self.zones.get_mut((row / ZONE_ROWS) as usize) {
             Some(zone) => *zone = (zone.0.min(timestamp), zone.1.max(timestamp)),
             None => self.zones.push((timestamp, timestamp)),
         }
     }
 
+    #[cold]
+    fn add_page(&mut self, room: usize) {
+        assert!(room <= PAGE_BYTES, "a checked transfer is not this large");
+        // The first page grows by itself, since most of 2,000 small books never fill it.
+        self.pages.push(Vec::with_capacity(if self.pages.is_empty() { 0 } else { PAGE_BYTES }));
+    }
+
     fn checked(&self, row: &Row) -> Result<PackedDecision<'_>, Flipped> {
-        let bytes = || &self.pages[row.page()][row.start.into()..=row.end.into()];
-        (row.is_intact() && parity(bytes()) == 0).then(|| self.packed(row).0).ok_or(Flipped)
+        let bytes = || &self.pages[row.page as usize][row.start.into()..][..row.length.into()];
+        (row.is_intact() && parity(bytes()) == row.parities[0])
+            .then(|| self.packed(row).0)
+            .ok_or(Flipped)
     }
 
     /// With [`Unsaved::padded`].
     #[inline(always)]
     fn packed(&self, row: &Row) -> (PackedDecision<'_>, &[u8]) {
-        let page = &self.pages[row.page()];
-        let decision = codec::packed_decision(row.position(), &page[row.start.into()..]);
-        let decision = decision.expect("we encoded it");
+        let ([term, sequence], bytes) =
+            (row.attempt, &self.pages[row.page as usize][row.start.into()..]);
+        let mut decision =
+            PackedDecision::confirmed(row.position(), Serial { term, sequence }, bytes);
+        if row.is_confirmed == 0 {
+            decision = codec::with_verdict(decision).expect("we encoded it");
+        }
         let padded = decision.content;
-        let content = &padded[..padded.len() - (page.len() - usize::from(row.end))];
+        let content = &bytes[bytes.len() - padded.len()..row.length.into()];
         (PackedDecision { content, ..decision }, padded)
     }
 
@@ -188,7 +204,7 @@ impl Decisions {
             order.get(at + PREFETCH_AHEAD as usize).inspect(|it| prefetch(&self.rows[it.1]));
             let row = &self.rows[number];
             let (decision, padded) = self.packed(row);
-            take(Unsaved { decision, padded, own_posting: self.own_postings[number] })?;
+            take(Unsaved { decision, padded, own_posting: row.own_posting })?;
         }
         Ok(())
     }
@@ -278,7 +294,7 @@ fn no_flipped_bit_hides_or_changes_a_decision() {
     let identity = decision.transfer.identity;
     for (bit, is_indexed) in (0..).flat_map(|bit| [(bit, false), (bit, true)]) {
         let (mut decisions, mut index) = (Decisions::default(), DecisionIndex::default());
-        decisions.push(&decision.pack(&mut vec![]), None);
+        decisions.push(&decision.pack(&mut vec![]), 0);
         if is_indexed {
             assert_eq!(index.find(&decisions, identity), Ok(Some(decision.clone())));
         }

@@ -38,7 +38,7 @@ impl Memtable {
         let rows = [
             (opened, 2),
             (self.postings.len() as usize, 22),
-            (self.decisions.len() as usize, 30),
+            (self.decisions.len() as usize, 34),
             (self.decisions.content_bytes(), 1),
             (self.tallies.len(), 24),
         ];

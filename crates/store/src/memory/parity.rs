@@ -35,9 +35,19 @@ impl Flips {
 #[inline(always)]
 pub fn parity(bytes: &[u8]) -> u8 {
     let (words, rest) = bytes.as_chunks();
-    let word = words.iter().fold(0, |all, &word| all ^ u64::from_ne_bytes(word));
-    let folded = [32, 16, 8].into_iter().fold(word, |word, half| word ^ word >> half);
-    rest.iter().fold(folded as u8, |all, byte| all ^ byte)
+    let tail = match bytes.last_chunk() {
+        Some(&last) => u64::from_le_bytes(last).unbounded_shr(8 * (8 - rest.len() as u32)),
+        None => rest.iter().fold(0, |all, &byte| all ^ u64::from(byte)),
+    };
+    parity_of_word(words.iter().fold(tail, |all, &word| all ^ u64::from_le_bytes(word)))
+}
+
+/// The same for a row whose fields have been XORed together, which keeps them in registers.
+#[inline(always)]
+pub fn parity_of_word(word: u64) -> u8 {
+    let half = word as u32 ^ (word >> 32) as u32;
+    let quarter = half ^ half >> 16;
+    quarter as u8 ^ (quarter >> 8) as u8
 }
 
 #[inline(always)]

@@ -10,7 +10,7 @@ use meridian_model::{Identity, Position};
 use meridian_time::Timestamp;
 
 use super::arena::Arena;
-use super::parity::{Flips, parity};
+use super::parity::{Flips, parity, parity_of_word};
 use super::sorting::sort_by_digits;
 
 pub const BLOCK: usize = 32;
@@ -58,8 +58,8 @@ pub struct Postings {
     pub(super) rows: Arena<Posting>,
     /// Every [`BLOCK`]th posting of each wallet.
     pub(super) block_ends: Vec<Link>,
-    /// The latest that went to the wallet which owns its transfer.
-    pub latest_own: Option<Link>,
+    /// The latest that went to the wallet which owns its transfer, if any has.
+    pub latest_own: Link,
     /// Their summaries' too.
     pub flips: Flips,
 }
@@ -69,7 +69,7 @@ impl Postings {
         self.rows.len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(
         &mut self,
         slot: Slot,
@@ -79,9 +79,15 @@ impl Postings {
         previous: Link,
     ) -> Link {
         let (timestamp, ceiling) = (position.timestamp.as_nanos(), ceiling.as_nanos());
-        let (owner, id) = (position.identity.owner, bytemuck::cast(position.identity.id));
-        let row = Posting { timestamp, change, ceiling, slot, previous, owner, id };
-        self.rows.push(Posting { ceiling: ceiling ^ i64::from(parity(bytes_of(&row))), ..row })
+        let (owner, id) =
+            (position.identity.owner, bytemuck::cast::<_, [u64; 2]>(position.identity.id));
+        let fields = (timestamp ^ change ^ ceiling) as u64
+            ^ u64::from(slot ^ previous)
+            ^ owner
+            ^ id[0]
+            ^ id[1];
+        let ceiling = ceiling ^ i64::from(parity_of_word(fields));
+        self.rows.push(Posting { timestamp, change, ceiling, slot, previous, owner, id })
     }
 
     #[inline]

@@ -8,13 +8,13 @@ use std::io;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, bytes_of};
-use meridian_engine::{Account, Slot};
+use meridian_engine::{Account, Posted, Slot};
 use meridian_model::{Currency, Position, Terms, Total, WalletId};
 use meridian_time::Timestamp;
 
 use super::arena::Arena;
 use super::index::HashIndex;
-use super::parity::{Flipped, parity};
+use super::parity::{Flipped, parity, parity_of_word};
 use super::postings::{BLOCK, Link, Postings};
 use crate::codec::Opening;
 use crate::failure::ensure;
@@ -56,12 +56,15 @@ impl Wallet {
     }
 
     /// It is due after every change.
-    #[inline]
+    #[inline(always)]
     fn sealed(self) -> Self {
-        Self {
-            newest_and_count: self.newest_and_count ^ i64::from(parity(bytes_of(&self))),
-            ..self
-        }
+        Self { newest_and_count: self.newest_and_count ^ i64::from(self.parity()), ..self }
+    }
+
+    #[inline(always)]
+    fn parity(&self) -> u8 {
+        let Self { id, balance, newest_and_count, terms, last } = *self;
+        parity_of_word(id ^ (balance ^ newest_and_count) as u64 ^ u64::from(terms ^ last))
     }
 }
 
@@ -111,7 +114,7 @@ impl Wallets {
         row
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, slot: Slot) -> &Wallet {
         self.checked(&self.rows[slot])
     }
@@ -138,7 +141,7 @@ impl Wallets {
         self.note(self.index.find(hash, |_| true))?.inspect(|&likely| self.prefetch_row(likely))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn account(&self, slot: Slot) -> Account {
         let wallet = self.get(slot);
         // A flipped bit must cost this replica only, and not the process.
@@ -195,17 +198,28 @@ impl Wallets {
         }
     }
 
-    #[inline]
-    pub fn post(&mut self, slot: Slot, position: Position, change: i64, postings: &mut Postings) {
-        let mut wallet = *self.get(slot);
+    #[inline(always)]
+    pub fn post(
+        &mut self,
+        slot: Slot,
+        position: Position,
+        change: i64,
+        postings: &mut Postings,
+    ) -> Posted {
+        let row = &mut self.rows[slot];
+        let (mut wallet, before) = (*row, Posted { wallet: row.id, balance: row.balance });
+        if wallet.parity() != 0 {
+            self.has_met_flip.set(true);
+        }
         let completes_block = wallet.add(position.timestamp, change);
         wallet.last = postings.push(slot, position, change, wallet.ceiling(), wallet.last);
-        self.rows[slot] = wallet.sealed();
+        *row = wallet.sealed();
         let is_own = wallet.id == position.identity.owner;
-        postings.latest_own = select_unpredictable(is_own, Some(wallet.last), postings.latest_own);
+        postings.latest_own = select_unpredictable(is_own, wallet.last, postings.latest_own);
         if completes_block {
             postings.block_ends.push(wallet.last);
         }
+        before
     }
 
     pub fn restore_opening(&mut self, opening: &Opening) -> io::Result<()> {
@@ -230,7 +244,7 @@ fn any_flipped_bit_of_a_wallet_or_its_terms_is_met_at_the_next_use() {
     let uses: [fn(&mut Wallets); 4] = [
         |it| _ = it.account(0),
         |it| _ = it.find(7),
-        |it| it.post(0, Position::end_of(Timestamp::ZERO), 1, &mut Postings::default()),
+        |it| _ = it.post(0, Position::end_of(Timestamp::ZERO), 1, &mut Postings::default()),
         |it| _ = it.add_up(0..1, it.account(1).terms, Timestamp::MAX, &mut vec![]),
     ];
     let of_wallet = (0..256).flat_map(|bit| uses.map(|it| (bit, it)));

@@ -49,7 +49,7 @@ fn a_lane_gets_what_was_fetched_for_it_although_the_chunks_are_gone() {
     store.use_archive(Arc::new(Bucket::default()), Member::alone()).unwrap();
     let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
     book.open(Timestamp::ZERO, terms, &[7]);
-    (1..=9).for_each(|at| book.post(0, Position::end_of(Timestamp::from_nanos(at)), 1));
+    (1..=9).for_each(|at| _ = book.post(0, Position::end_of(Timestamp::from_nanos(at)), 1));
     save(&store, &mut book, &[]);
     archive_all(&store);
     book.saved();

@@ -134,7 +134,7 @@ fn pay(book: &mut Book, slots: [Slot; 2], amount: i64, nanos: i64, id: u128) -> 
     let transfer = Transfer::new(id, None, legs.into_iter().map(leg).collect(), None, "".into());
     let (transfer, timestamp) = (transfer.unwrap(), Timestamp::from_nanos(nanos));
     let position = Position { timestamp, identity: transfer.identity };
-    legs.into_iter().for_each(|(slot, change)| book.post(slot, position, change));
+    legs.into_iter().for_each(|(slot, change)| _ = book.post(slot, position, change));
     let outcome = Outcome::confirmed(timestamp);
     book.decide(&Decision {
         transfer,

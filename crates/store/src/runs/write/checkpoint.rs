@@ -78,8 +78,7 @@ fn write_decisions(
             if let Some(naming @ Naming::Optional) = namings.get_mut(own_posting as usize)
                 && let posting @ &Posting { slot, change, .. } = memtable.postings.get(own_posting)
                 && (posting.position(), decision.verdict) == (position, Verdict::Confirmed)
-                && row.own_change(padded)
-                    == Some(change)
+                && row.own_change(padded) == Some(change)
             {
                 (*naming, row, nameless) =
                     (Naming::Nameless, row.with_nameless_posting(), Some(change));
