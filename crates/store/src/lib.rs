@@ -3,7 +3,7 @@
 //! ```text
 //! label          whose data this is                                   folder.rs
 //! log/           Raft entries and state, and every book's manifest    log/
-//! books/         history, in immutable runs                           runs/
+//! books/         history, in immutable runs and their parts           runs/
 //! quarantine/    the files of damaged replicas, until their repair    quarantine.rs
 //! restored       there from a restore until the replicas catch up     restored.rs
 //! ```

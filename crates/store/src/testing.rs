@@ -5,6 +5,7 @@ mod failed_writes;
 mod legacy;
 mod mounts;
 mod names;
+mod parts;
 mod reads;
 mod upkeep;
 mod watched;

@@ -50,7 +50,8 @@ impl RunArchive {
         let (file, sums) = file.finish().unwrap();
         (summary.level, summary.bytes, summary.checksum) =
             (super::stub::STUB_LEVEL, file.bytes, sums.crc());
-        self.runs[number] = Run::new(file, summary, sums.seed, &self.folder).unwrap().into();
+        self.runs[number] =
+            Run::new(file, summary, vec![], sums.seed, &self.folder).unwrap().into();
         self.stubs().for_each(|it| it.0.note_uploaded());
     }
 

@@ -133,6 +133,16 @@ impl<const N: usize> Block<N> {
         numbers.iter_mut().zip(&self.columns).for_each(|(number, column)| *number = read(column));
     }
 
+    pub fn last_number(&self, row: usize) -> u64 {
+        self.reader(row)(&self.columns[N - 1])
+    }
+
+    /// Adds so much to the last number of every row that the last row has this one.
+    pub fn rebase(&mut self, last: u64) {
+        let by = last.wrapping_sub(self.last_number(self.rows - 1));
+        self.columns[N - 1].lowest = self.columns[N - 1].lowest.wrapping_add(by);
+    }
+
     #[inline]
     pub fn tail(&self, row: usize) -> &[u8] {
         let tails = &self.bytes[self.tails_start..self.bytes.len() - SLACK];

@@ -87,6 +87,7 @@ impl Departure {
             totals: base.summary.roots[TOTALS.0],
             oldest: self.oldest()?,
             has_identities: true,
+            parts_offset: run.summary.bytes,
             uploader: Some(folder.bucket.peers()?.me()),
         };
         let stub = write::stub(create()?.optional(), run, &head)?;
@@ -103,13 +104,13 @@ impl Departure {
         let origin = (secrets, summary, self.base.as_ref().map(|base| &base.summary));
         let id = xxh3_128(&borsh::to_vec(&origin).expect("a vector takes any write"));
         let name = Name { group: self.book.group, id, content: Content::Rows };
-        Locator { name, seed: secrets[0], bytes: summary.bytes }
+        Locator { name, seed: secrets[0], bytes: summary.bytes + self.run.parts_bytes() }
     }
 
     /// It fails if the file is not as it was written, so damage never reaches a stub.
     fn upload(&self, run: &Run, upload: &mut Upload) -> io::Result<()> {
         let (bytes, checksum) = upload.resume();
-        run.read_after(Prefix { bytes, checksum }, |piece| {
+        run.read_with_parts(Prefix { bytes, checksum }, |piece| {
             self.book.folder.closing.check().and_then(|()| upload.append(piece))
         })?
     }

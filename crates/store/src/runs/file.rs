@@ -14,6 +14,7 @@ use meridian_model::GroupId;
 use meridian_model::limits::run_descriptors;
 use parking_lot::Mutex;
 
+use super::parts::{NO_PARTS, Parts};
 use super::sieve::Sieves;
 use super::stub_reads::{ANSWERS_BYTES, AnswerKey};
 use super::sums::Sums;
@@ -275,6 +276,15 @@ impl RunFile {
         self.descriptor = DESCRIPTORS.fetch_update(SeqCst, SeqCst, take).ok().map(|_| descriptor);
     }
 
+    /// For a file that is read less often than others, and so leaves them half of the descriptors.
+    pub fn close_if_short(&mut self) {
+        if 2 * DESCRIPTORS.load(SeqCst)
+            > run_descriptors(self.host.open_files_max() as usize) as u64
+        {
+            self.close();
+        }
+    }
+
     pub fn close(&mut self) {
         if self.descriptor.take().is_some() {
             DESCRIPTORS.fetch_sub(1, SeqCst);
@@ -286,7 +296,7 @@ impl RunFile {
     }
 
     pub fn source(&self, patience: Patience) -> Source<'_> {
-        Source { file: self, patience }
+        Source { file: self, parts: &NO_PARTS, patience }
     }
 
     /// Reads the rest of the file through `take`, and returns the checksum of the whole. The outer
@@ -325,14 +335,25 @@ pub struct Prefix {
 #[derive(Clone, Copy)]
 pub struct Source<'a> {
     pub file: &'a RunFile,
+    parts: &'a Parts,
     patience: Patience,
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    pub fn with_parts(self, parts: &'a Parts) -> Self {
+        Self { parts, ..self }
+    }
+
     /// For a block whose neighbours are of no use.
     pub fn sparsely(self) -> Self {
         let reads_ahead = self.patience == Patience::ReadAhead;
-        if reads_ahead { self.file.source(Patience::Wait) } else { self }
+        if reads_ahead { Self { patience: Patience::Wait, ..self } } else { self }
+    }
+
+    /// Where to read a block that may be in a part.
+    #[inline]
+    pub fn locate(self, offset: u64) -> io::Result<(Self, u64)> {
+        self.parts.locate(self.file, offset).map(|(file, offset)| (Self { file, ..self }, offset))
     }
 
     pub fn read(self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -406,14 +427,22 @@ pub struct FileWriter {
     /// Whether what is written from now on is to stay in the page cache.
     pub is_cached: bool,
     bypass: Option<Bypass>,
-    booking: Option<Booking>,
+    booking: Option<Arc<Booking>>,
     is_optional: bool,
     sums: Sums,
 }
 
 impl FileWriter {
     pub fn paced(self, booking: Booking) -> Self {
-        Self { booking: Some(booking), ..self }
+        Self { booking: Some(booking.into()), ..self }
+    }
+
+    /// A new file for the same job.
+    pub fn sibling(&self) -> io::Result<Self> {
+        Ok(Self {
+            booking: self.booking.clone(),
+            ..self.folder.create(self.file.group, self.sums.seed)?
+        })
     }
 
     /// For a file that frees more room than it takes. It may use half of what is kept free, and then fails

@@ -3,7 +3,7 @@
 //! A ledger never updates or deletes, so there are no versions or tombstones to reconcile, and no
 //! write-ahead log besides Raft's. A checkpoint writes one run. [`FAN_IN`] neighbours of one level
 //! become one of the next, like the digits of a counter, so n checkpoints leave O(log n) runs and
-//! have written each row O(log n) times. Runs stay in order of age, so a read of the recent past
+//! have written each row at most O(log n) times: most stay where they are (`parts.rs`). Runs stay in order of age, so a read of the recent past
 //! skips all the old ones.
 //!
 //! With random ids, every new transfer asks every run's filter. `sieve.rs` bounds the memory for that,
@@ -16,6 +16,7 @@ mod draft;
 mod file;
 mod filter;
 mod identities;
+mod parts;
 mod rows;
 mod run;
 mod send;
@@ -50,6 +51,7 @@ pub use departure::{Departure, Unfinished};
 use file::RunFile;
 pub use file::{RunFolder, run_files};
 pub use identities::{Finding, Probe, Sifter};
+use parts::{PART_LEVEL, PARTS_MAX};
 use run::{POSTINGS, Run, Summary};
 pub use send::Offer;
 pub use staging::Staging;
@@ -122,7 +124,7 @@ impl RunArchive {
     }
 
     fn describe(&self) -> Vec<u8> {
-        let runs = self.runs.iter().map(|run| (run.file.number, run.summary.clone())).collect();
+        let runs = self.stored().map(|run| (run.file.number, run.summary.clone())).collect();
         let manifest = Manifest { hasher: self.hasher, state: self.state.clone(), runs };
         borsh::to_vec(&manifest).expect("a vector takes any write")
     }
@@ -132,11 +134,11 @@ impl RunArchive {
             return Ok(Self::empty(folder, group));
         }
         let Manifest { hasher, state, runs } = borsh::from_slice(manifest)?;
-        let open = |(number, summary): (u64, Summary)| {
-            Run::new(folder.claim(group, number, summary.bytes)?, summary, hasher.seed(), folder)
-                .map(Arc::new)
+        let open = |(number, summary): (u64, Summary), parts| {
+            let file = folder.claim(group, number, summary.bytes)?;
+            Run::new(file, summary, parts, hasher.seed(), folder).map(Arc::new)
         };
-        let runs = runs.into_iter().map(open).collect::<io::Result<_>>()?;
+        let runs = parts::assemble(runs, |it| it.1.level == PART_LEVEL, open)?;
         let (union, unopened) = Default::default();
         let archive = Self { folder: folder.clone(), group, hasher, state, runs, union, unopened };
         archive.stubs().for_each(|(custody, _)| custody.note_found_at_start());
@@ -148,8 +150,13 @@ impl RunArchive {
         self.files().for_each(|file| file.kept.store(kept, SeqCst));
     }
 
+    /// The entries of its manifest: each run, after its parts.
+    fn stored(&self) -> impl Iterator<Item = &Arc<Run>> {
+        self.runs.iter().flat_map(|run| run.parts().chain([run]))
+    }
+
     fn files(&self) -> impl Iterator<Item = &RunFile> {
-        self.runs.iter().map(|run| &run.file).chain(&*self.unopened)
+        self.stored().map(|run| &run.file).chain(&*self.unopened)
     }
 
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
@@ -157,7 +164,7 @@ impl RunArchive {
     }
 
     pub fn runs(&self) -> Vec<Weak<Run>> {
-        self.runs.iter().map(Arc::downgrade).collect()
+        self.stored().map(Arc::downgrade).collect()
     }
 
     pub fn restore(&self, wallets: &mut Wallets) -> io::Result<()> {
@@ -177,7 +184,7 @@ impl RunArchive {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.runs.iter().map(|run| run.summary.bytes).sum()
+        self.stored().map(|run| run.summary.bytes).sum()
     }
 
     pub fn history(&self) -> u64 {
@@ -308,6 +315,7 @@ impl RunArchive {
             folder: self.folder.clone(),
             group: self.group,
             seed: self.hasher.seed(),
+            joins_parts: runs.iter().flat_map(|run| run.parts()).count() >= PARTS_MAX,
             runs,
         })
     }
@@ -343,6 +351,7 @@ pub struct Merge {
     group: GroupId,
     seed: u64,
     runs: Vec<Arc<Run>>,
+    pub joins_parts: bool,
 }
 
 impl Merge {
@@ -350,8 +359,10 @@ impl Merge {
         self.runs[0].summary.level
     }
 
+    /// About what it writes.
     pub fn bytes(&self) -> u64 {
-        self.runs.iter().map(|run| run.summary.bytes).sum()
+        let parts = |run: &Run| if self.joins_parts { run.parts_bytes() } else { 0 };
+        self.runs.iter().map(|run| run.summary.bytes + parts(run)).sum()
     }
 
     pub fn is_long(&self) -> bool {
@@ -364,6 +375,10 @@ impl Merge {
     }
 
     pub fn write(&self, booking: Booking) -> io::Result<Run> {
-        write::from_runs(self.folder.create(self.group, self.seed)?.paced(booking), &self.runs)
+        write::from_runs(
+            self.folder.create(self.group, self.seed)?.paced(booking),
+            &self.runs,
+            self.joins_parts,
+        )
     }
 }

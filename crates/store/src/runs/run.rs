@@ -12,6 +12,7 @@ use meridian_time::Timestamp;
 use super::block::Columns;
 use super::file::{Prefix, RunFile, RunFolder, Source};
 use super::filter::{Filter, Origin};
+use super::parts::{PART_LEVEL, Parts};
 use super::rows::{DecisionRow, PostingRow};
 use super::sieve::{Share, Sieve};
 use super::stub::Stub;
@@ -26,6 +27,14 @@ use crate::memory::Wallets;
 /// perhaps a tail.
 #[derive(Clone, Copy)]
 pub struct Table<const N: usize, const OPTIONAL: Columns = 0>(pub usize);
+
+impl<const N: usize, const OPTIONAL: Columns> Table<N, OPTIONAL> {
+    /// The column of its timestamps, if rows that have the same numbers before that are sorted by it. Later runs
+    /// seldom have rows among those, so a leaf that has no others goes to a part.
+    pub fn time_column(self) -> Option<usize> {
+        [DECISIONS.0, POSTINGS.0].iter().position(|&it| it == self.0)
+    }
+}
 
 /// First slot → [`Opening`].
 pub const OPENINGS: Table<1> = Table(0);
@@ -92,6 +101,7 @@ pub struct Run {
     pub filter: Filter,
     pub share: Arc<Share>,
     pub file: RunFile,
+    pub parts: Parts,
     /// Set if it stands for a run in the archive.
     pub stub: Option<Box<Stub>>,
     /// When this process made or opened it.
@@ -132,6 +142,7 @@ impl Run {
     pub fn new(
         mut file: RunFile,
         summary: Summary,
+        parts: Vec<Arc<Run>>,
         seed: u64,
         folder: &RunFolder,
     ) -> io::Result<Self> {
@@ -145,13 +156,23 @@ impl Run {
             Some(_) => folder.sieves.enrol(file.group, filter, false),
             None => folder.sieves.insert(filter, file.source(Patience::ReadAhead), check)?,
         };
-        Ok(Self { summary, filter, share, since: file.host.now(), file, stub })
+        if summary.level == PART_LEVEL {
+            file.close_if_short();
+        }
+        let parts = stub
+            .as_ref()
+            .map_or_else(|| Parts::new(parts), |it| Parts::Appended(it.head.parts_offset));
+        Ok(Self { summary, filter, share, since: file.host.now(), file, parts, stub })
     }
 
     /// Where its postings and decisions are.
     #[inline]
     pub fn rows(&self, patience: Patience) -> Source<'_> {
-        self.stub.as_ref().map_or(&self.file, |stub| &stub.rows).source(patience)
+        self.stub
+            .as_ref()
+            .map_or(&self.file, |stub| &stub.rows)
+            .source(patience)
+            .with_parts(&self.parts)
     }
 
     pub fn identities(&self, patience: Patience) -> Source<'_> {
@@ -160,7 +181,7 @@ impl Run {
 
     /// For reading many rows in order.
     pub fn source(&self) -> Source<'_> {
-        self.file.source(Patience::ReadAhead)
+        self.file.source(Patience::ReadAhead).with_parts(&self.parts)
     }
 
     pub fn cursor<const N: usize, const OPTIONAL: Columns>(

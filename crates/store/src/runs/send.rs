@@ -1,6 +1,6 @@
 //! The source's side of one round of a copy: see `staging.rs` for the whole.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -45,13 +45,14 @@ impl Offer {
     pub fn send(self, mut stream: impl Read + Write) -> io::Result<()> {
         let Self { shelf, archive, throttle } = self;
         let (mut frames, mut wanted) = (FrameReader::new(&mut stream), VecDeque::new());
-        for run in archive.runs {
+        for run in archive.stored() {
             if let Some(prefix) = Option::<Prefix>::deserialize_reader(&mut frames)? {
                 ensure(prefix.bytes <= run.summary.bytes, "the peer claims more than a run has")?;
-                wanted.push_back((run, prefix));
+                wanted.push_back((run.clone(), prefix));
             }
         }
         frames.finish()?;
+        drop(archive);
 
         let services = &shelf.services;
         let replaced_max = throttle.bytes_per_second.saturating_mul(REPLACED_SECONDS_MAX);
@@ -94,7 +95,8 @@ fn bad_prefix() -> io::Error {
 
 impl RunArchive {
     fn bytes_not_held<'a>(&self, runs: impl Iterator<Item = &'a Arc<Run>>) -> u64 {
-        let gone = runs.filter(|run| !self.runs.iter().any(|own| Arc::ptr_eq(own, run)));
+        let held = BTreeSet::from_iter(self.stored().map(|run| run.file.number));
+        let gone = runs.filter(|run| !held.contains(&run.file.number));
         gone.map(|run| run.summary.bytes).sum()
     }
 }

@@ -21,6 +21,7 @@ use meridian_model::{GroupId, NodeId};
 use parking_lot::Mutex;
 
 use super::file::{FileWriter, Prefix, RunFile, RunFolder};
+use super::parts::{PART_LEVEL, assemble};
 use super::run::{Run, Summary};
 use super::sums::Sums;
 use super::{Manifest, RunArchive};
@@ -56,7 +57,7 @@ impl List {
     }
 }
 
-enum Part {
+enum Arrival {
     /// Left by an earlier process, and not read since.
     Found(RunFile),
     /// With the checksums of the file so far.
@@ -67,10 +68,10 @@ enum Part {
 struct Staged {
     id: RunId,
     full_bytes: u64,
-    part: Part,
+    arrival: Arrival,
 }
 
-impl Part {
+impl Arrival {
     fn file(&self) -> &RunFile {
         match self {
             Self::Found(file) | Self::Begun(file, _) => file,
@@ -108,10 +109,10 @@ impl Staging {
                 if file.bytes < full_bytes {
                     file.bytes -= file.bytes % folder.host.piece_bytes() as u64;
                 }
-                Some(Staged { id, full_bytes, part: Part::Found(file) })
+                Some(Staged { id, full_bytes, arrival: Arrival::Found(file) })
             };
             let runs: Vec<_> = runs.into_iter().filter_map(adopt).collect();
-            let bytes = runs.iter().map(|run| run.part.file().bytes).sum();
+            let bytes = runs.iter().map(|run| run.arrival.file().bytes).sum();
             *staging.progress.lock() =
                 (!runs.is_empty()).then_some(CopyProgress { from, bytes, total_bytes });
             *staging.runs.lock() = runs;
@@ -160,11 +161,11 @@ impl Staging {
     }
 
     fn read_if_found(&self, run: Staged) -> Option<Staged> {
-        let Part::Found(file) = run.part else { return Some(run) };
+        let Arrival::Found(file) = run.arrival else { return Some(run) };
         let mut sums = Sums::new(IdentityHasher::deserialize(&mut &run.id[..]).ok()?.seed());
         let take = |piece: &[u8]| self.folder.closing.check().map(|()| sums.update(piece));
         file.read_after(Prefix::default(), take).ok()?.ok()?;
-        Some(Staged { part: Part::Begun(file, sums), ..run })
+        Some(Staged { arrival: Arrival::Begun(file, sums), ..run })
     }
 
     fn round(
@@ -179,7 +180,7 @@ impl Staging {
             runs.into_iter().map(|(_, it)| (id_of(hasher, &it), it, None)).collect();
         staged.retain(|run| plan.iter().any(|(id, ..)| *id == run.id));
         if let Some(own) = own.filter(|_| !self.doubts_own.load(Relaxed)) {
-            for run in own.runs {
+            for run in own.stored() {
                 let id = id_of(own.hasher, &run.summary);
                 plan.iter_mut().filter(|it| it.0 == id).for_each(|it| it.2 = Some(run.clone()));
             }
@@ -188,14 +189,27 @@ impl Staging {
         let unthrottled = Throttle::new(&self.folder.host, u64::MAX);
         let mut frames = FrameWriter::new(&mut *stream, &unthrottled);
         let mut progress = CopyProgress { from, bytes: 0, total_bytes: 0 };
+        let mut parts = vec![];
         for (id, summary, whole) in &mut plan {
-            let mut prefix = Prefix::default();
-            match staged.iter().find(|run| run.id == *id).map(|run| &run.part) {
-                Some(Part::Whole(run)) => *whole = Some(run.clone()),
-                Some(Part::Begun(file, sums)) => {
+            let (mut prefix, is_part) = (Prefix::default(), summary.level == PART_LEVEL);
+            // A run is tied to the very files that were its parts when it came, which may have been our own book's.
+            let has_other_parts = |run: &Run| {
+                !is_part && !run.parts().map(|it| Some(it.file.number)).eq(parts.iter().copied())
+            };
+            staged.retain(|it| {
+                it.id != *id || !matches!(&it.arrival, Arrival::Whole(run) if has_other_parts(run))
+            });
+            whole.take_if(|run| has_other_parts(run));
+            match staged.iter().find(|run| run.id == *id).map(|run| &run.arrival) {
+                Some(Arrival::Whole(run)) => *whole = Some(run.clone()),
+                Some(Arrival::Begun(file, sums)) => {
                     prefix = Prefix { bytes: file.bytes, checksum: sums.crc() };
                 }
-                Some(Part::Found(_)) | None => {}
+                Some(Arrival::Found(_)) | None => {}
+            }
+            match is_part {
+                true => parts.push(whole.as_ref().map(|it| it.file.number)),
+                false => parts.clear(),
             }
             whole.is_none().then_some(prefix).serialize(&mut frames)?;
             let bytes = if whole.is_some() { summary.bytes } else { prefix.bytes };
@@ -206,10 +220,13 @@ impl Staging {
         *self.progress.lock() = Some(progress);
 
         let mut frames = FrameReader::new(stream);
-        let fetch = |(id, summary, whole): (_, _, Option<_>)| {
-            whole.map_or_else(|| self.receive_run(staged, id, summary, hasher, &mut frames), Ok)
+        let fetch = |(id, summary, whole): (_, _, Option<_>), parts| {
+            whole.map_or_else(
+                || self.receive_run(staged, id, (summary, parts), hasher, &mut frames),
+                Ok,
+            )
         };
-        let runs = plan.into_iter().map(fetch).collect::<io::Result<_>>()?;
+        let runs = assemble(plan, |it| it.1.level == PART_LEVEL, fetch)?;
         frames.finish()?;
         Ok(RunArchive { hasher, state, runs, ..RunArchive::empty(&self.folder, self.group) })
     }
@@ -230,19 +247,19 @@ impl Staging {
         &self,
         staged: &mut Vec<Staged>,
         id: RunId,
-        summary: Summary,
+        (summary, parts): (Summary, Vec<Arc<Run>>),
         hasher: IdentityHasher,
         stream: &mut impl Read,
     ) -> io::Result<Arc<Run>> {
         let (full_bytes, begun) = (summary.bytes, staged.extract_if(.., |it| it.id == id).next());
-        let mut file = match begun.map(|run| run.part) {
-            Some(Part::Begun(file, sums)) => self.folder.reopen(file, sums)?,
+        let mut file = match begun.map(|run| run.arrival) {
+            Some(Arrival::Begun(file, sums)) => self.folder.reopen(file, sums)?,
             _ => self.folder.create(self.group, hasher.seed())?,
         };
         self.write_list(staged, (id.clone(), file.number(), full_bytes))?;
         if let Err(broken) = self.fill(&mut file, full_bytes, stream)? {
             let (file, sums) = file.suspend();
-            staged.push(Staged { id, full_bytes, part: Part::Begun(file, sums) });
+            staged.push(Staged { id, full_bytes, arrival: Arrival::Begun(file, sums) });
             return Err(broken);
         }
         let (file, sums) = file.finish()?;
@@ -250,8 +267,8 @@ impl Staging {
             self.folder.counters.copy_runs_refused.add(1);
             return Err(damaged("a run of the copy fails its checksum"));
         }
-        let run = Arc::new(Run::new(file, summary, hasher.seed(), &self.folder)?);
-        staged.push(Staged { id, full_bytes, part: Part::Whole(run.clone()) });
+        let run = Arc::new(Run::new(file, summary, parts, hasher.seed(), &self.folder)?);
+        staged.push(Staged { id, full_bytes, arrival: Arrival::Whole(run.clone()) });
         Ok(run)
     }
 
@@ -290,7 +307,7 @@ impl Staging {
 
     fn write_list(&self, staged: &[Staged], next: (RunId, u64, u64)) -> io::Result<()> {
         let CopyProgress { from, total_bytes, .. } = self.progress().expect("a round is under way");
-        let runs = staged.iter().map(|it| (it.id.clone(), it.part.file().number, it.full_bytes));
+        let runs = staged.iter().map(|it| (it.id.clone(), it.arrival.file().number, it.full_bytes));
         let list = List { from, total_bytes, runs: runs.chain([next]).collect() };
         let path = self.folder.list_path(self.group);
         let draft = path.with_extension("draft");

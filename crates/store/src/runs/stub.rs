@@ -43,6 +43,8 @@ pub struct Head {
     pub has_identities: bool,
     /// Format 26 has padding here, which reads as none.
     pub uploader: Option<NodeId>,
+    /// Where the run's parts begin in the object of its rows. Before format 28 there were none.
+    pub parts_offset: u64,
 }
 
 impl Head {

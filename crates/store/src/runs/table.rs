@@ -3,103 +3,82 @@
 //! A leaf is a [`Block`] of rows. An inner block has a row for each child, with its last row's numbers
 //! and a [`Pointer`] for a tail. The checksum of a block is in the pointer to it, so the root's, in the
 //! manifest, vouches for the whole table and also catches a block that is sound but in the wrong place.
+//!
+//! A leaf may lie in one of the run's [parts](super::parts). The last numbers of its rows then count only relative to
+//! its parent's copy of the last row. So a merge can change a wallet's running sums without writing the leaf.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::block::{Block, Columns};
-use super::draft::Draft;
-use super::file::{FileWriter, RunFile, Source, Stream};
+use super::block::Block;
+use super::file::{RunFile, Source, Stream};
+use super::parts::IN_PARTS;
+use crate::codec::{Input, put_signed};
 use crate::failure::{Outcome, ensure};
 
 /// Well above a block that ends in the largest row.
-const BLOCK_BYTES_MAX: u32 = 256 << 10;
+pub const BLOCK_BYTES_MAX: u32 = 256 << 10;
 const HEIGHT_MAX: u8 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Pointer {
-    offset: u64,
-    bytes: u32,
-    checksum: u32,
+pub struct Pointer {
+    pub offset: u64,
+    pub bytes: u32,
+    pub checksum: u32,
+}
+
+impl Pointer {
+    fn is_in_part(self) -> bool {
+        self.offset >= IN_PARTS
+    }
 }
 
 /// An empty table has no root.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Root {
-    pointer: Pointer,
+    pub pointer: Pointer,
     /// The number of inner levels.
-    height: u8,
+    pub height: u8,
 }
 
-pub struct TableWriter<const N: usize, const OPTIONAL: Columns = 0> {
-    leaf: Draft<N, OPTIONAL>,
-    /// The open block of each level above it.
-    inner: Vec<Draft<N, OPTIONAL>>,
-    packed: Vec<u8>,
+/// A leaf in a part, as its parent knows it. That is enough for a merge to pass it on.
+#[derive(Clone, Copy)]
+pub struct SharedLeaf<const N: usize> {
+    pub pointer: Pointer,
+    /// What its rows add to [`Digests::sum`](super::write::Digests::sum).
+    pub digest: u64,
+    /// The first two numbers of its first row and the last, with zeros between. So it is not above that row.
+    pub first: [u64; N],
+    pub last: [u64; N],
 }
 
-impl<const N: usize, const OPTIONAL: Columns> TableWriter<N, OPTIONAL> {
-    pub fn new() -> Self {
-        Self { leaf: Draft::new(), inner: Vec::new(), packed: Vec::new() }
-    }
+impl<const N: usize> SharedLeaf<N> {
+    const KEPT_OF_FIRST: [usize; 3] = [0, if N > 1 { 1 } else { 0 }, N - 1];
 
-    /// The numbers must not fall.
-    #[inline(always)]
-    pub fn push(
-        &mut self,
-        file: &mut FileWriter,
-        numbers: [u64; N],
-        tail: &[u8],
-    ) -> io::Result<()> {
-        if self.leaf.push(numbers, tail) { self.close(file, 0) } else { Ok(()) }
-    }
-
-    fn close(&mut self, file: &mut FileWriter, level: usize) -> io::Result<()> {
-        let Some((pointer, last)) = self.write(file, level)? else { return Ok(()) };
-        self.add_child(file, level, last, &borsh::to_vec(&pointer)?)
-    }
-
-    fn add_child(
-        &mut self,
-        file: &mut FileWriter,
-        level: usize,
-        last: [u64; N],
-        tail: &[u8],
-    ) -> io::Result<()> {
-        if self.inner.len() == level {
-            self.inner.push(Draft::new());
+    pub fn tail(&self) -> io::Result<Vec<u8>> {
+        let mut tail = borsh::to_vec(&(self.pointer, self.digest))?;
+        for column in Self::KEPT_OF_FIRST {
+            put_signed(&mut tail, self.last[column].wrapping_sub(self.first[column]) as i64);
         }
-        if self.inner[level].push(last, tail) { self.close(file, level + 1) } else { Ok(()) }
+        Ok(tail)
     }
 
-    /// Also returns its last row. None if it has no rows.
-    fn write(
-        &mut self,
-        file: &mut FileWriter,
-        level: usize,
-    ) -> io::Result<Option<(Pointer, [u64; N])>> {
-        let draft = level.checked_sub(1).map_or(&mut self.leaf, |it| &mut self.inner[it]);
-        let Some([_, last]) = draft.first_and_last() else { return Ok(None) };
-        draft.pack(&mut self.packed);
-        Ok(Some((write_block(file, &self.packed)?, last)))
-    }
-
-    pub fn finish(mut self, file: &mut FileWriter) -> io::Result<Option<Root>> {
-        let mut level = 0;
-        while level < self.inner.len() {
-            self.close(file, level)?;
-            level += 1;
+    fn of(last: [u64; N], mut tail: &[u8]) -> io::Result<Self> {
+        let (pointer, digest) = BorshDeserialize::deserialize(&mut tail)?;
+        let (mut first, mut rest) = ([0; N], Input(tail));
+        for column in Self::KEPT_OF_FIRST {
+            first[column] = last[column].wrapping_sub(rest.signed()? as u64);
         }
-        Ok(self.write(file, level)?.map(|(pointer, _)| Root { pointer, height: level as u8 }))
+        Ok(Self { pointer, digest, first, last })
     }
-}
 
-fn write_block(file: &mut FileWriter, block: &[u8]) -> io::Result<Pointer> {
-    let (offset, bytes) = (file.offset(), block.len() as u32);
-    assert!(bytes <= BLOCK_BYTES_MAX, "a row is too large to be read back");
-    file.append(block)?;
-    Ok(Pointer { offset, bytes, checksum: crc32fast::hash(block) })
+    /// Adds to the last number of all its rows.
+    pub fn rebased(mut self, by: u64) -> Self {
+        self.first[N - 1] = self.first[N - 1].wrapping_add(by);
+        self.last[N - 1] = self.last[N - 1].wrapping_add(by);
+        self
+    }
 }
 
 #[derive(Clone)]
@@ -121,10 +100,11 @@ impl<const N: usize> Level<N> {
         if self.pointer.take() != Some(pointer) {
             let possible = (1..=BLOCK_BYTES_MAX).contains(&pointer.bytes);
             ensure(possible, "a block has an impossible length").in_file(&source.file.path)?;
-            let bytes = self.block.room(pointer.bytes as usize);
-            match stream {
-                Some(stream) => stream.read(source.file, pointer.offset, bytes)?,
-                None => source.read(pointer.offset, bytes)?,
+            let (bytes, (source, offset)) =
+                (self.block.room(pointer.bytes as usize), source.locate(pointer.offset)?);
+            match stream.filter(|_| !pointer.is_in_part()) {
+                Some(stream) => stream.read(source.file, offset, bytes)?,
+                None => source.read(offset, bytes)?,
             }
             let holds =
                 ensure(crc32fast::hash(bytes) == pointer.checksum, "a block fails its checksum");
@@ -135,7 +115,7 @@ impl<const N: usize> Level<N> {
     }
 
     fn child(&self) -> io::Result<Pointer> {
-        borsh::from_slice(self.block.tail(self.at))
+        Pointer::deserialize(&mut self.block.tail(self.at))
     }
 }
 
@@ -153,16 +133,43 @@ pub struct Cursor<const N: usize> {
     numbers: Option<[u64; N]>,
     /// For the leaves of a table that is read whole.
     stream: Option<Stream>,
+    /// Whether it stops before each leaf in a part, and the one before which it has.
+    is_lazy: bool,
+    unread: Option<SharedLeaf<N>>,
 }
 
 impl<const N: usize> Cursor<N> {
     pub fn new(root: Option<Root>) -> Self {
-        Self { root, levels: Vec::new(), numbers: None, stream: None }
+        Self { root, levels: Vec::new(), numbers: None, stream: None, is_lazy: false, unread: None }
     }
 
     /// For a cursor that will go through all of the table.
     pub fn streaming(self, file: &RunFile) -> io::Result<Self> {
         Ok(Self { stream: Stream::open(file)?, ..self })
+    }
+
+    /// For a merge, which goes from the first row on. At an [unread](Self::unread) leaf its numbers are
+    /// [`SharedLeaf::first`], and it must open or pass that leaf.
+    pub fn lazy(self) -> Self {
+        Self { is_lazy: true, ..self }
+    }
+
+    #[inline]
+    pub fn unread(&self) -> Option<&SharedLeaf<N>> {
+        self.unread.as_ref()
+    }
+
+    pub fn open_leaf(&mut self, source: Source) -> io::Result<()> {
+        let leaf = self.unread.take().expect("it is at an unread leaf");
+        self.numbers = None;
+        self.load_leaf(source.sparsely(), leaf.pointer)?;
+        self.levels[0].block.read_row(0, self.numbers.insert([0; N]));
+        Ok(())
+    }
+
+    pub fn pass_leaf(&mut self, source: Source) -> io::Result<()> {
+        self.unread = None;
+        self.next_leaf(source)
     }
 
     #[inline]
@@ -222,19 +229,36 @@ impl<const N: usize> Cursor<N> {
         mut pointer: Pointer,
         pick: impl Fn(&Block<N>) -> usize,
     ) -> io::Result<()> {
-        for (number, level) in self.levels[..=top].iter_mut().enumerate().rev() {
-            match number {
-                0 => level.load(source, self.stream.as_mut(), pointer)?,
-                _ => level.load(source.sparsely(), None, pointer)?,
-            }
+        for level in self.levels[1..=top].iter_mut().rev() {
+            level.load(source.sparsely(), None, pointer)?;
             level.at = pick(&level.block);
             if level.at == level.block.rows() {
-                break;
-            } else if number == 0 {
-                level.block.read_row(level.at, self.numbers.insert([0; N]));
-            } else {
-                pointer = level.child()?;
+                return Ok(());
             }
+            pointer = level.child()?;
+        }
+        if let Some(Level { block, at, .. }) =
+            self.levels.get(1).filter(|_| self.is_lazy && pointer.is_in_part())
+        {
+            let mut last = [0; N];
+            block.read_row(*at, &mut last);
+            self.numbers = Some(self.unread.insert(SharedLeaf::of(last, block.tail(*at))?).first);
+            return Ok(());
+        }
+        self.load_leaf(source, pointer)?;
+        let leaf = &mut self.levels[0];
+        leaf.at = pick(&leaf.block);
+        if leaf.at < leaf.block.rows() {
+            leaf.block.read_row(leaf.at, self.numbers.insert([0; N]));
+        }
+        Ok(())
+    }
+
+    fn load_leaf(&mut self, source: Source, pointer: Pointer) -> io::Result<()> {
+        let (leaf, above) = self.levels.split_first_mut().expect("it has been sought");
+        leaf.load(source, self.stream.as_mut(), pointer)?;
+        if let Some(parent) = above.first().filter(|_| pointer.is_in_part()) {
+            leaf.block.rebase(parent.block.last_number(parent.at));
         }
         Ok(())
     }
@@ -273,6 +297,8 @@ mod tests {
     use super::*;
     use crate::cache::Patience::Wait;
     use crate::runs::RunFolder;
+    use crate::runs::file::FileWriter;
+    use crate::runs::write::{Output, TableWriter, write_block};
     use crate::testing::mutations;
 
     /// How long each row's tail is.
@@ -300,12 +326,12 @@ mod tests {
         ([2 * u64::from(row), second], vec![row as u8; tails(row)])
     }
 
-    fn write_table(file: &mut FileWriter, tails: Tails, rows: u32) -> Option<Root> {
-        let mut table = TableWriter::<2, 0b10>::new();
+    fn write_table(file: FileWriter, tails: Tails, rows: u32) -> (Option<Root>, FileWriter) {
+        let (mut table, mut out) = (TableWriter::<2, 0b10>::new(None), Output::new(file));
         for (numbers, tail) in (0..rows).map(|row| row_of(row, tails)) {
-            table.push(file, numbers, &tail).unwrap();
+            table.push(&mut out, numbers, &tail).unwrap();
         }
-        table.finish(file).unwrap()
+        (table.finish(&mut out).unwrap(), out.file)
     }
 
     #[test]
@@ -314,8 +340,8 @@ mod tests {
         // A leaf holds 23 rows with the long tails or 576 with none, and an inner block 192 children.
         for rows in [0, 1, 22, 23, 24, 46, 576, 577, 4_415, 4_416, 4_417, 4_439, 4_440, 9_000] {
             for tails in TAILS {
-                let mut file = folder.create(0, 0).unwrap();
-                let mut cursor = Cursor::new(write_table(&mut file, tails, rows));
+                let (root, mut file) = write_table(folder.create(0, 0).unwrap(), tails, rows);
+                let mut cursor = Cursor::new(root);
                 let reader = file.reader().unwrap();
                 let reader = reader.source(Wait);
                 let found = |cursor: &Cursor<2>| cursor.row().map(|row| (row.0, row.1.to_vec()));
@@ -349,8 +375,8 @@ mod tests {
     fn mutated_blocks_never_panic() {
         let (_temporary, folder) = folder();
         for (tails, rows) in TAILS.into_iter().flat_map(|tails| [(tails, 3), (tails, 90)]) {
-            let mut file = folder.create(0, 0).unwrap();
-            let root = write_table(&mut file, tails, rows).unwrap();
+            let (root, mut file) = write_table(folder.create(0, 0).unwrap(), tails, rows);
+            let root = root.unwrap();
             let mut block = vec![0; root.pointer.bytes as usize];
             file.reader().unwrap().source(Wait).read(root.pointer.offset, &mut block).unwrap();
             let mutants: Vec<_> = mutations(&block, 3_000)

@@ -1,7 +1,10 @@
-//! Making a run, from a memtable or from older runs. A merge is one pass in constant memory.
+//! Making a run, from a memtable or from older runs.
 
 mod archived;
 mod checkpoint;
+mod inputs;
+mod merge;
+mod tables;
 
 use std::io;
 use std::sync::Arc;
@@ -10,29 +13,35 @@ use meridian_engine::{PackedDecision, Slot, TallyKey, posting_digest, tally_dige
 use meridian_model::{TransferId, scatter};
 use meridian_time::Timestamp;
 
-use super::FAN_IN;
 use super::block::Columns;
 use super::file::FileWriter;
-use super::rows::{DecisionRow, PostingRow};
-use super::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TALLIES, TOTALS, Table};
-use super::table::{Cursor, TableWriter};
+use super::parts::PART_LEVEL;
+use super::rows::PostingRow;
+use super::run::{IDENTITIES, POSTINGS, Run, Summary, TALLIES, TOTALS, Table};
+use super::table::Cursor;
 use super::{filter, tallies};
 use crate::cache::Patience;
 use crate::codec;
 use crate::failure::{Outcome, ensure};
 pub use archived::{base, stub};
 pub use checkpoint::from_memtable;
+use inputs::Inputs;
+pub use merge::from_runs;
+#[cfg(test)]
+pub use tables::write_block;
+pub use tables::{Output, TableWriter};
 
 const TOTALS_ROW_BYTES: usize = 2_048;
-/// More than any merge has, and a power of two.
-const INPUTS_MAX: usize = (2 * FAN_IN).next_power_of_two();
+/// For fewer rows than fill so many pieces, another file costs more than writing them again.
+const PART_PIECES_MIN: u64 = 2;
 
 type PostingsWriter = TableWriter<7, { PostingRow::OPTIONAL }>;
 
 struct RunWriter {
-    file: FileWriter,
+    out: Output,
     summary: Summary,
-    digests: Digests,
+    /// Those that are finished.
+    parts: Vec<Arc<Run>>,
 }
 
 /// Gathers the wallets' totals into rows.
@@ -45,22 +54,22 @@ struct Totals {
 
 impl Totals {
     fn new() -> Self {
-        Self { table: TableWriter::new(), row: Vec::new(), slots: (0, 0) }
+        Self { table: TableWriter::new(None), row: Vec::new(), slots: (0, 0) }
     }
 
     #[inline]
-    fn push(&mut self, file: &mut FileWriter, slot: u64, total: i64) -> io::Result<()> {
+    fn push(&mut self, out: &mut Output, slot: u64, total: i64) -> io::Result<()> {
         if self.row.is_empty() {
             self.slots = (slot, slot);
         }
         codec::put_unsigned(&mut self.row, slot - std::mem::replace(&mut self.slots.1, slot));
         codec::put_signed(&mut self.row, total);
-        if self.row.len() >= TOTALS_ROW_BYTES { self.close_row(file) } else { Ok(()) }
+        if self.row.len() >= TOTALS_ROW_BYTES { self.close_row(out) } else { Ok(()) }
     }
 
-    fn close_row(&mut self, file: &mut FileWriter) -> io::Result<()> {
+    fn close_row(&mut self, out: &mut Output) -> io::Result<()> {
         if !self.row.is_empty() {
-            self.table.push(file, [self.slots.0], &self.row)?;
+            self.table.push(out, [self.slots.0], &self.row)?;
             self.row.clear();
         }
         Ok(())
@@ -69,7 +78,7 @@ impl Totals {
 
 /// Of the rows that have been written.
 #[derive(Default)]
-struct Digests {
+pub struct Digests {
     /// A nameless posting counts here with an identity of zeros.
     history: u64,
     /// The nameless postings, less the decisions that say they have one. It must end at zero.
@@ -82,6 +91,20 @@ fn pair_digest(timestamp: Timestamp, change: i64) -> u64 {
 }
 
 impl Digests {
+    /// A merge needs no more of a leaf that it passes on, since the pairs cancel out.
+    pub fn sum(&self) -> u64 {
+        self.history.wrapping_add(self.unpaired)
+    }
+
+    fn add_shared(&mut self, sum: u64) {
+        self.history = self.history.wrapping_add(sum);
+    }
+
+    /// After shared leaves, only the sum means anything.
+    fn forget_pairs(&mut self) {
+        *self = Self { history: self.sum(), unpaired: 0 };
+    }
+
     /// Returns what it adds to the history.
     #[inline(always)]
     fn add_posting(&mut self, row: PostingRow, change: i64) -> u64 {
@@ -117,7 +140,16 @@ impl RunWriter {
             roots: [None; _],
             seeded_checksum: 0,
         };
-        Self { file, summary, digests: Digests::default() }
+        Self { out: Output::new(file), summary, parts: vec![] }
+    }
+
+    /// Gives the run a part of its own, if it has rows enough.
+    fn begin_part(&mut self, bytes: u64) -> io::Result<()> {
+        if bytes >= PART_PIECES_MIN * self.out.file.folder.host.piece_bytes() as u64 {
+            let start = self.parts.iter().map(|it| it.summary.bytes).sum();
+            self.out.part = Some((start, self.out.file.sibling()?));
+        }
+        Ok(())
     }
 
     fn table<const N: usize, const OPTIONAL: Columns>(
@@ -126,10 +158,11 @@ impl RunWriter {
         fill: impl FnOnce(&mut TableWriter<N, OPTIONAL>, &mut Self) -> io::Result<()>,
     ) -> io::Result<()> {
         // Any new transfer may look among the identities, whether or not clients read the past.
-        self.file.is_cached |= table.0 == IDENTITIES.0;
-        let mut writer = TableWriter::new();
+        self.out.file.is_cached |= table.0 == IDENTITIES.0;
+        let mut writer = TableWriter::new(table.time_column());
+        writer.digest_before = self.out.digests.sum();
         fill(&mut writer, self)?;
-        self.summary.roots[table.0] = writer.finish(&mut self.file)?;
+        self.summary.roots[table.0] = writer.finish(&mut self.out)?;
         Ok(())
     }
 
@@ -140,22 +173,17 @@ impl RunWriter {
     ) -> io::Result<()> {
         let mut totals = Totals::new();
         self.table(POSTINGS, |postings, run| fill(postings, &mut totals, run))?;
-        totals.close_row(&mut self.file)?;
-        self.summary.roots[TOTALS.0] = totals.table.finish(&mut self.file)?;
+        totals.close_row(&mut self.out)?;
+        self.summary.roots[TOTALS.0] = totals.table.finish(&mut self.out)?;
         Ok(())
     }
 
-    fn merge<const N: usize, const OPTIONAL: Columns>(
-        &mut self,
-        table: Table<N, OPTIONAL>,
-        runs: &[Arc<Run>],
-        mut each: impl FnMut(&mut Digests, [u64; N], &[u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
+    /// For a table that adds nothing to the digests.
+    fn merge<const N: usize>(&mut self, table: Table<N>, runs: &[Arc<Run>]) -> io::Result<()> {
         let mut inputs = Inputs::new(runs, table)?;
         self.table(table, |merged, run| {
             while let Some((numbers, tail)) = inputs.lowest().row() {
-                each(&mut run.digests, numbers, tail)?;
-                merged.push(&mut run.file, numbers, tail)?;
+                merged.push(&mut run.out, numbers, tail)?;
                 inputs.advance()?;
             }
             Ok(())
@@ -168,11 +196,12 @@ impl RunWriter {
         mut sum: i64,
         mut next: impl FnMut() -> io::Result<Option<(TallyKey, i64)>>,
     ) -> io::Result<()> {
-        self.table(TALLIES, |table, RunWriter { file, digests, .. }| {
+        self.table(TALLIES, |table, RunWriter { out, .. }| {
             while let Some((key, amount)) = next()? {
                 if amount != 0 {
-                    table.push(file, tallies::row(key, sum), &[])?;
-                    digests.history = digests.history.wrapping_add(tally_digest(key, amount));
+                    out.digests.history =
+                        out.digests.history.wrapping_add(tally_digest(key, amount));
+                    table.push(out, tallies::row(key, sum), &[])?;
                     sum = sum.wrapping_sub(amount);
                 }
             }
@@ -182,10 +211,10 @@ impl RunWriter {
 
     /// The filter must be in one piece, so it is made last, from the identities just written.
     fn finish(mut self) -> io::Result<Run> {
-        let written = self.file.reader()?;
+        let written = self.out.file.reader()?;
         let (written, mut hashes) =
             (written.source(Patience::ReadAhead), Cursor::new(self.summary.roots[IDENTITIES.0]));
-        hashes.seek(written, &[0, 0]).writing(self.file.path())?;
+        hashes.seek(written, &[0, 0]).writing(self.out.file.path())?;
         self.finish_with(|window| window.add_from(&mut hashes, written))
     }
 
@@ -193,156 +222,29 @@ impl RunWriter {
         mut self,
         hashes: impl FnMut(&mut filter::Window) -> io::Result<u64>,
     ) -> io::Result<Run> {
-        ensure(self.digests.unpaired == 0, "nameless postings differ from their decisions")?;
-        let (path, Self { file, summary, digests }) = (self.file.path().to_owned(), &mut self);
+        let Self { out: Output { file, part, digests }, summary, parts } = &mut self;
+        ensure(digests.unpaired == 0, "nameless postings differ from their decisions")?;
+        let path = file.path().to_owned();
         summary.history = digests.history.wrapping_add(summary.names);
         let salt = filter::Origin { history: summary.history, seed: file.seed() }.bound_salt();
         // No book has this file yet. If it cannot be read back, it is the write that has failed.
         summary.filter_offset =
             filter::write(file, summary.decisions, salt, hashes).writing(&path)?;
+        parts.extend(part.take().map_or(Ok(None), |(_, part)| finish_part(part))?);
         self.close().writing(&path)
     }
 
     fn close(self) -> io::Result<Run> {
-        let Self { file, summary, .. } = self;
+        let Self { out: Output { file, .. }, summary, parts } = self;
         let folder = file.folder.clone();
         let (file, sums) = file.finish()?;
         let (checksum, seeded_checksum) = (sums.crc(), sums.seeded());
         let summary = Summary { bytes: file.bytes, checksum, seeded_checksum, ..summary };
-        Run::new(file, summary, sums.seed, &folder)
+        Run::new(file, summary, parts, sums.seed, &folder)
     }
 }
 
-/// The same table of several runs, read as one.
-struct Inputs<'a, const N: usize> {
-    runs: &'a [Arc<Run>],
-    /// With empty ones, up to a power of two.
-    cursors: Vec<Cursor<N>>,
-    /// The first two numbers at each cursor, which nearly always decide the order alone.
-    prefixes: [u128; INPUTS_MAX],
-    /// A knockout tournament for the lowest row. Match n is between the winners of 2n and 2n + 1, and
-    /// the last are between the inputs. A new row has only to play its input's old opponents.
-    losers: [usize; INPUTS_MAX],
-    winner: usize,
-}
-
-#[inline]
-fn prefix<const N: usize>(cursor: &Cursor<N>) -> u128 {
-    let join = |row: &[u64; N]| u128::from(row[0]) << 64 | u128::from(*row.get(1).unwrap_or(&0));
-    cursor.numbers().map_or(u128::MAX, join)
-}
-
-impl<'a, const N: usize> Inputs<'a, N> {
-    fn new<const OPTIONAL: Columns>(
-        runs: &'a [Arc<Run>],
-        table: Table<N, OPTIONAL>,
-    ) -> io::Result<Self> {
-        let mut cursors = runs.iter().map(|run| run.scan(table)).collect::<io::Result<Vec<_>>>()?;
-        let (count, mut prefixes) = (runs.len().next_power_of_two(), [0; INPUTS_MAX]);
-        cursors.resize_with(count, || Cursor::new(None));
-        (0..count).for_each(|input| prefixes[input] = prefix(&cursors[input]));
-        let mut inputs = Self { runs, cursors, prefixes, losers: [0; INPUTS_MAX], winner: 0 };
-        let mut winners: Vec<_> = (0..2 * count).map(|place| place % count).collect();
-        for game in (1..count).rev() {
-            (winners[game], inputs.losers[game]) =
-                inputs.play(winners[2 * game], winners[2 * game + 1]);
-        }
-        inputs.winner = winners[1];
-        Ok(inputs)
-    }
-
-    /// Returns the winner and the loser.
-    #[inline(always)]
-    fn play(&self, a: usize, b: usize) -> (usize, usize) {
-        let (a, b) = (a % INPUTS_MAX, b % INPUTS_MAX);
-        let mut a_wins = self.prefixes[a] < self.prefixes[b];
-        if self.prefixes[a] == self.prefixes[b] {
-            let (a, b) = (self.cursors[a].numbers(), self.cursors[b].numbers());
-            a_wins = a.is_some_and(|a| b.is_none_or(|b| a <= b));
-        }
-        std::hint::select_unpredictable(a_wins, (a, b), (b, a))
-    }
-
-    /// It has no row only if none has.
-    #[inline]
-    fn lowest(&self) -> &Cursor<N> {
-        &self.cursors[self.winner]
-    }
-
-    /// Passes the lowest row, and returns the cursor that had it.
-    #[inline(always)]
-    fn advance(&mut self) -> io::Result<&Cursor<N>> {
-        let input = self.winner % INPUTS_MAX;
-        self.cursors[input].advance(self.runs[input].source())?;
-        self.prefixes[input] = prefix(&self.cursors[input]);
-        let (mut winner, mut game) = (input, (self.cursors.len() + input) / 2 % INPUTS_MAX);
-        while game > 0 {
-            (winner, self.losers[game]) = self.play(winner, self.losers[game]);
-            game /= 2;
-        }
-        self.winner = winner;
-        Ok(&self.cursors[input])
-    }
-}
-
-pub fn from_runs(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<Run> {
-    let mut run = RunWriter::new(file, runs[0].summary.level.saturating_add(1));
-    for input in runs.iter().map(|input| &input.summary) {
-        let summary = &mut run.summary;
-        summary.decisions += input.decisions;
-        summary.names = summary.names.wrapping_add(input.names);
-        summary.newest = summary.newest.max(input.newest);
-        summary.lowest_id = summary.lowest_id.min(input.lowest_id);
-        summary.highest_id = summary.highest_id.max(input.highest_id);
-    }
-    let inputs = Inputs::new(runs, POSTINGS)?;
-    run.postings(|table, totals, run| merge_postings(inputs, table, totals, run))?;
-    run.merge(OPENINGS, runs, |_, _, _| Ok(()))?;
-    let mut scratch = vec![];
-    run.merge(DECISIONS, runs, |digests, row, tail| {
-        let row = DecisionRow(row);
-        let nameless = row.has_nameless_posting().then(|| row.own_change(tail).unwrap_or(0));
-        digests.add_decision(&row.decision(tail, &mut scratch)?, nameless);
-        Ok(())
-    })?;
-    merge_tallies(Inputs::new(runs, TALLIES)?, &mut run)?;
-    run.merge(IDENTITIES, runs, |_, _, _| Ok(()))?;
-    let history = run.digests.history.wrapping_add(run.summary.names);
-    ensure(history == super::history_of(runs), "a merge changed the history")?;
-    run.finish()
-}
-
-/// The amounts of one key become one row, or none if they cancel out.
-fn merge_tallies(mut inputs: Inputs<7>, run: &mut RunWriter) -> io::Result<()> {
-    let sum = inputs.cursors.iter().map(tallies::remaining).fold(0, i64::wrapping_add);
-    run.tallies(sum, || {
-        let (key, mut amount) = (tallies::key(inputs.lowest()), 0i64);
-        while key.is_some() && tallies::key(inputs.lowest()) == key {
-            amount = amount.wrapping_add(tallies::remaining(inputs.lowest()));
-            amount = amount.wrapping_sub(tallies::remaining(inputs.advance()?));
-        }
-        Ok(key.map(|key| (key, amount)))
-    })
-}
-
-/// What remains of a wallet in the merged run is the sum of what remains of it in each input.
-fn merge_postings(
-    mut inputs: Inputs<7>,
-    table: &mut PostingsWriter,
-    totals: &mut Totals,
-    RunWriter { file, digests, .. }: &mut RunWriter,
-) -> io::Result<()> {
-    let (mut wallet, mut sum) = (None, 0i64);
-    while let Some(row) = inputs.lowest().numbers().copied().map(PostingRow) {
-        let remaining = |cursor: &Cursor<7>| PostingRow::remaining(cursor.numbers(), row.slot());
-        if wallet.replace(row.slot()) != Some(row.slot()) {
-            sum = inputs.cursors.iter().map(remaining).fold(0, i64::wrapping_add);
-            totals.push(file, row.slot(), sum)?;
-        }
-        table.push(file, row.with_sum(sum).0, &[])?;
-        let change = remaining(inputs.lowest()).wrapping_sub(remaining(inputs.advance()?));
-        digests.add_posting(row, change);
-        sum = sum.wrapping_sub(change);
-    }
-    Ok(())
+/// None if it is empty.
+fn finish_part(file: FileWriter) -> io::Result<Option<Arc<Run>>> {
+    (file.offset() > 0).then(|| RunWriter::new(file, PART_LEVEL).close().map(Arc::new)).transpose()
 }

@@ -197,17 +197,18 @@ fn a_short_round_outlives_the_merge_of_its_runs() {
         true
     };
     expected.check_all(&target.copy_while(&source, merge).unwrap());
-    let is_left = || saved(&book).is_some() && files(from.path(), ".run").len() == 1;
-    wait_until("only the merged run is left", is_left);
+    let is_left = || saved(&book).is_some() && files(from.path(), ".run").len() == 2;
+    wait_until("only the merged run and its part are left", is_left);
 
     model.check_all(&target.copy_from(&source).unwrap());
-    wait_until("the staged run that it replaces goes", || files(to.path(), ".run").len() == 1);
+    wait_until("the staged run that it replaces goes", || files(to.path(), ".run").len() == 2);
 }
 
 #[test]
 fn a_long_round_ends_rather_than_keep_runs_that_were_merged() {
     let ((from, mut model), to) = (filled(0, 30_000), create());
-    let copy_bytes_per_second = run_bytes(from.path()) / 3;
+    // The merge replaces only the first file. The other is its part.
+    let copy_bytes_per_second = bytes_of(&files(from.path(), ".run")[..1]) / 3;
     let (source, mut stored) =
         Node::try_open_with(from.path(), Options { copy_bytes_per_second, ..options() }).unwrap();
     let (mut book, mut is_merged) = (stored.remove(0).book, false);

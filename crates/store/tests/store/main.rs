@@ -14,5 +14,6 @@ mod keeping;
 mod log;
 mod model;
 mod node;
+mod parts;
 
 use meridian_store::{ObjectStore, Peers, Store};

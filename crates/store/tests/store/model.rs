@@ -18,6 +18,8 @@ pub struct Model {
     random: SmallRng,
     now: i64,
     pub has_rising_ids: bool,
+    /// Of the few postings that are very late, in nanoseconds. A write takes about 4.
+    pub lateness_max: i64,
     accounts: Vec<(Account, BTreeMap<Position, i64>)>,
     decisions: BTreeMap<Position, Decision>,
 }
@@ -29,6 +31,7 @@ impl Model {
             random,
             now: -2_000,
             has_rising_ids: false,
+            lateness_max: 20_000,
             accounts: Vec::new(),
             decisions: BTreeMap::new(),
         }
@@ -76,7 +79,7 @@ impl Model {
     fn transfer(&mut self, mut book: Option<&mut Book>) {
         let random = &mut self.random;
         self.now += random.random_range(0..8);
-        let lateness = if random.random_ratio(1, 200) { 20_000 } else { 40 };
+        let lateness = if random.random_ratio(1, 200) { self.lateness_max } else { 40 };
         let timestamp = Timestamp::from_nanos(self.now - random.random_range(0..lateness));
         let mut slots = [(); 2].map(|()| Self::slot(random, self.accounts.len()));
         if slots[0] == slots[1] {

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use meridian_engine::Slot;
 use meridian_model::{Identity, Position};
 
-use super::{Digests, Inputs, RunWriter, Totals, merge_tallies};
+use super::merge::merge_tallies;
+use super::{Digests, Inputs, RunWriter, Totals};
 use crate::cache::Patience;
 use crate::runs::file::FileWriter;
 use crate::runs::rows::{DecisionRow, PostingRow};
@@ -57,19 +58,19 @@ pub fn base(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<(Run, u64)> {
             sum = sum.wrapping_add(input.take(slot)?);
         }
         // Even a sum of zero tells a start that the wallet has postings.
-        totals.push(&mut base.file, slot.into(), sum)?;
+        totals.push(&mut base.out, slot.into(), sum)?;
     }
-    totals.close_row(&mut base.file)?;
-    base.summary.roots[TOTALS.0] = totals.table.finish(&mut base.file)?;
-    let totals_bytes = base.file.offset();
-    base.merge(OPENINGS, runs, |_, _, _| Ok(()))?;
+    totals.close_row(&mut base.out)?;
+    base.summary.roots[TOTALS.0] = totals.table.finish(&mut base.out)?;
+    let totals_bytes = base.out.file.offset();
+    base.merge(OPENINGS, runs)?;
     keep_last_decisions(runs, &mut base)?;
     merge_tallies(Inputs::new(runs, TALLIES)?, &mut base)?;
     base.summary.newest =
         runs.iter().map(|it| it.summary.newest).fold(base.summary.newest, Ord::max);
     keep_last_postings(runs, &mut base)?;
     // Each stub keeps the digest of its whole run, tallies included.
-    base.digests = Digests::default();
+    base.out.digests = Digests::default();
     Ok((base.finish()?, totals_bytes))
 }
 
@@ -85,7 +86,7 @@ fn keep_last_postings(runs: &[Arc<Run>], base: &mut RunWriter) -> io::Result<()>
             if row.position().timestamp == newest {
                 let sums =
                     inputs.cursors.iter().map(|it| PostingRow::remaining(it.numbers(), row.slot()));
-                table.push(&mut base.file, row.with_sum(sums.fold(0, i64::wrapping_add)).0, &[])?;
+                table.push(&mut base.out, row.with_sum(sums.fold(0, i64::wrapping_add)).0, &[])?;
             }
             inputs.advance()?;
         }
@@ -109,7 +110,7 @@ fn keep_last_decisions(runs: &[Arc<Run>], base: &mut RunWriter) -> io::Result<()
     }
     rows.sort_unstable();
     base.table(DECISIONS, |table, base| {
-        rows.iter().try_for_each(|(row, tail)| table.push(&mut base.file, *row, tail))
+        rows.iter().try_for_each(|(row, tail)| table.push(&mut base.out, *row, tail))
     })
 }
 
@@ -120,13 +121,13 @@ pub fn stub(mut file: FileWriter, run: &Arc<Run>, head: &Head) -> io::Result<Run
     for table in [OPENINGS.0, TOTALS.0, TALLIES.0] {
         summary.roots[table] = None;
     }
-    let digests = Digests { history: summary.history.wrapping_sub(summary.names), unpaired: 0 };
-    let mut stub = RunWriter { file, summary, digests };
+    let mut stub = RunWriter { summary, ..RunWriter::new(file, STUB_LEVEL) };
+    stub.out.digests.history = stub.summary.history.wrapping_sub(stub.summary.names);
     let (mut hashes, source) = (run.cursor(IDENTITIES), run.identities(Patience::ReadAhead));
     hashes.seek(source, &[0, 0])?;
     stub.table(IDENTITIES, |table, stub| {
         while let Some(&row) = hashes.numbers() {
-            table.push(&mut stub.file, row, &[])?;
+            table.push(&mut stub.out, row, &[])?;
             hashes.advance(source)?;
         }
         Ok(())

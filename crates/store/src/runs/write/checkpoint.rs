@@ -32,9 +32,10 @@ pub fn from_memtable(
     hasher: IdentityHasher,
 ) -> io::Result<Run> {
     let mut run = RunWriter::new(file, 0);
+    run.begin_part(memtable.packed_bytes())?;
     run.table(OPENINGS, |table, run| {
         let mut openings = memtable.openings.iter();
-        openings.try_for_each(|it| table.push(&mut run.file, [it.first.into()], &it.encode()))
+        openings.try_for_each(|it| table.push(&mut run.out, [it.first.into()], &it.encode()))
     })?;
     let order = memtable.postings.by_wallet();
     let mut namings = vec![Naming::Named; order.len()];
@@ -48,7 +49,7 @@ pub fn from_memtable(
     run.tallies(sum, || Ok(tallies.next()))?;
     let identities = memtable.decisions.by_hash(hasher);
     run.table(IDENTITIES, |table, run| {
-        identities.iter().try_for_each(|&row| table.push(&mut run.file, row, &[]))
+        identities.iter().try_for_each(|&row| table.push(&mut run.out, row, &[]))
     })?;
     let mut rest = &identities[..];
     run.finish_with(|window| {
@@ -84,11 +85,11 @@ fn write_decisions(
                     (Naming::Nameless, row.with_nameless_posting(), Some(change));
                 names = names.wrapping_add(posting_digest(slot, position, change));
             }
-            run.digests.add_decision(&decision, nameless);
+            run.out.digests.add_decision(&decision, nameless);
             lowest_id = lowest_id.min(position.identity.id);
             highest_id = highest_id.max(position.identity.id);
             newest = position.timestamp;
-            table.push(&mut run.file, row.0, tail)
+            table.push(&mut run.out, row.0, tail)
         })
     })?;
     let summary = &mut run.summary;
@@ -134,7 +135,7 @@ fn write_postings(
             if !is_sorted {
                 sort_wallet(&mut gathered);
             }
-            totals.push(&mut run.file, wallet[0].slot.into(), sum)?;
+            totals.push(&mut run.out, wallet[0].slot.into(), sum)?;
             write_wallet(run, table, &gathered, sum)?;
         }
         Ok(())
@@ -159,9 +160,9 @@ fn write_wallet(
         // A hot wallet's postings have left the cache again by now.
         gathered.get(number + PREFETCH_AHEAD).inspect(|later| later.posting.prefetch());
         let row = PostingRow::new(posting.slot, posting.position(), is_named, sum);
-        let written = run.digests.add_posting(row, posting.change);
+        let written = run.out.digests.add_posting(row, posting.change);
         run.summary.names = run.summary.names.wrapping_sub(written & row.nameless_mask());
-        table.push(&mut run.file, row.0, &[])?;
+        table.push(&mut run.out, row.0, &[])?;
         sum = sum.wrapping_sub(posting.change);
     }
     let newest = gathered.last().map(|it| Timestamp::from_nanos(it.timestamp));

@@ -1,0 +1,110 @@
+//! Making a run from older ones, in one pass and in constant memory.
+
+use std::io;
+use std::sync::Arc;
+
+use super::inputs::Inputs;
+use super::{Output, PostingsWriter, RunWriter, Totals, finish_part};
+use crate::failure::ensure;
+use crate::runs::file::FileWriter;
+use crate::runs::rows::{DecisionRow, PostingRow};
+use crate::runs::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, TALLIES};
+use crate::runs::table::Cursor;
+use crate::runs::{history_of, tallies};
+
+pub fn from_runs(file: FileWriter, runs: &[Arc<Run>], joins_parts: bool) -> io::Result<Run> {
+    let mut run = RunWriter::new(file, runs[0].summary.level.saturating_add(1));
+    for input in runs.iter().map(|input| &input.summary) {
+        let summary = &mut run.summary;
+        summary.decisions += input.decisions;
+        summary.names = summary.names.wrapping_add(input.names);
+        summary.newest = summary.newest.max(input.newest);
+        summary.lowest_id = summary.lowest_id.min(input.lowest_id);
+        summary.highest_id = summary.highest_id.max(input.highest_id);
+    }
+    run.parts.extend(runs.iter().flat_map(|it| it.parts()).cloned());
+    if joins_parts {
+        run.parts = Vec::from_iter(join(run.out.file.sibling()?, &run.parts)?);
+    }
+    // What an input with parts has left in its own file is not worth another.
+    run.begin_part(
+        runs.iter().filter(|it| it.parts_bytes() == 0).map(|it| it.summary.bytes).sum(),
+    )?;
+    let inputs = Inputs::sharing(runs, POSTINGS)?;
+    run.postings(|table, totals, run| merge_postings(inputs, table, totals, &mut run.out))?;
+    run.merge(OPENINGS, runs)?;
+    merge_decisions(Inputs::sharing(runs, DECISIONS)?, &mut run)?;
+    merge_tallies(Inputs::new(runs, TALLIES)?, &mut run)?;
+    run.merge(IDENTITIES, runs)?;
+    run.out.digests.forget_pairs();
+    let history = run.out.digests.history.wrapping_add(run.summary.names);
+    ensure(history == history_of(runs), "a merge changed the history")?;
+    run.finish()
+}
+
+/// Every leaf keeps its offset.
+fn join(mut file: FileWriter, parts: &[Arc<Run>]) -> io::Result<Option<Arc<Run>>> {
+    parts.iter().try_for_each(|part| part.read_whole(|piece| file.append(piece))?)?;
+    finish_part(file)
+}
+
+fn merge_decisions(mut inputs: Inputs<9>, run: &mut RunWriter) -> io::Result<()> {
+    let mut scratch = vec![];
+    run.table(DECISIONS, |table, RunWriter { out, .. }| {
+        loop {
+            while let Some((leaf, _)) = inputs.take_leaf()? {
+                table.link(out, &leaf)?;
+            }
+            let Some((row, tail)) = inputs.lowest().row().map(|it| (DecisionRow(it.0), it.1))
+            else {
+                return Ok(());
+            };
+            let nameless = row.has_nameless_posting().then(|| row.own_change(tail).unwrap_or(0));
+            out.digests.add_decision(&row.decision(tail, &mut scratch)?, nameless);
+            table.push(out, row.0, tail)?;
+            inputs.advance()?;
+        }
+    })
+}
+
+/// The amounts of one key become one row, or none if they cancel out.
+pub(super) fn merge_tallies(mut inputs: Inputs<7>, run: &mut RunWriter) -> io::Result<()> {
+    let sum = inputs.cursors.iter().map(tallies::remaining).fold(0, i64::wrapping_add);
+    run.tallies(sum, || {
+        let (key, mut amount) = (tallies::key(inputs.lowest()), 0i64);
+        while key.is_some() && tallies::key(inputs.lowest()) == key {
+            amount = amount.wrapping_add(tallies::remaining(inputs.lowest()));
+            amount = amount.wrapping_sub(tallies::remaining(inputs.advance()?));
+        }
+        Ok(key.map(|key| (key, amount)))
+    })
+}
+
+/// What remains of a wallet in the merged run is the sum of what remains of it in each input.
+fn merge_postings(
+    mut inputs: Inputs<7>,
+    table: &mut PostingsWriter,
+    totals: &mut Totals,
+    out: &mut Output,
+) -> io::Result<()> {
+    let (mut wallet, mut sum) = (None, 0i64);
+    while let Some(&[slot, ..]) = inputs.lowest().numbers() {
+        let remaining = |cursor: &Cursor<7>| PostingRow::remaining(cursor.numbers(), slot);
+        if wallet.replace(slot) != Some(slot) {
+            sum = inputs.cursors.iter().map(remaining).fold(0, i64::wrapping_add);
+            totals.push(out, slot, sum)?;
+        }
+        // Such a leaf has only this wallet's rows, so the lowest row is still its own after one is opened.
+        if let Some((leaf, cursor)) = inputs.take_leaf()? {
+            let before = PostingRow::remaining(Some(&leaf.first), slot);
+            table.link(out, &leaf.rebased(sum.wrapping_sub(before) as u64))?;
+            sum = sum.wrapping_sub(before.wrapping_sub(remaining(cursor)));
+        } else if let Some(row) = inputs.lowest().numbers().copied().map(PostingRow) {
+            let change = remaining(inputs.lowest()).wrapping_sub(remaining(inputs.advance()?));
+            out.digests.add_posting(row, change);
+            table.push(out, row.with_sum(sum).0, &[])?;
+            sum = sum.wrapping_sub(change);
+        }
+    }
+    Ok(())
+}
