@@ -70,6 +70,7 @@ impl<'a> Input<'a> {
     }
 }
 
+#[inline]
 pub fn decision_bytes_max(decision: &PackedDecision) -> usize {
     // Four numbers, each of which is written as a whole word before it is cut to size.
     1 + 4 * 9 + decision.content.len()

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable, bytes_of};
 use meridian_engine::{Decision, PackedDecision, Serial};
-use meridian_model::{Identity, Position, Verdict, prefetch};
+use meridian_model::{Identity, Position, Verdict, prefetch_beyond};
 use meridian_time::Timestamp;
 use siphasher::sip::SipHasher13;
 
@@ -201,7 +201,9 @@ impl Decisions {
         let position = |it: &(u64, u32)| self.rows[it.1].position();
         sort(&mut order, |it| it.0, |a, b| position(a).cmp(&position(b)));
         for (at, &(_, number)) in order.iter().enumerate() {
-            order.get(at + PREFETCH_AHEAD as usize).inspect(|it| prefetch(&self.rows[it.1]));
+            order
+                .get(at + PREFETCH_AHEAD as usize)
+                .inspect(|it| prefetch_beyond(&self.rows[it.1], 0));
             let row = &self.rows[number];
             let (decision, padded) = self.packed(row);
             take(Unsaved { decision, padded, own_posting: row.own_posting })?;

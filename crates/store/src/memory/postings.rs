@@ -40,8 +40,7 @@ impl Posting {
 
     #[inline]
     pub fn prefetch(&self) {
-        meridian_model::prefetch(&self.timestamp);
-        meridian_model::prefetch(&self.id[1]);
+        meridian_model::prefetch_whole(self);
     }
 
     #[inline]

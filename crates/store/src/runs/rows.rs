@@ -210,7 +210,7 @@ impl DecisionRow {
     }
 
     /// What it posted to its owner's wallet.
-    #[inline]
+    #[inline(always)]
     pub fn own_change(self, tail: &[u8]) -> Option<i64> {
         let [_, owner, _, _, _, _, form, _, change] = self.0;
         match form & (IS_DECLINED | IS_NO_PAYMENT) {

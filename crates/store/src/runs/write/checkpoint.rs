@@ -3,7 +3,7 @@
 use std::io;
 
 use meridian_engine::posting_digest;
-use meridian_model::{TransferId, Verdict};
+use meridian_model::{TransferId, Verdict, prefetch_beyond};
 use meridian_time::Timestamp;
 
 use super::{PostingsWriter, RunWriter};
@@ -113,25 +113,26 @@ fn write_postings(
     order: &[WalletOrder],
     namings: &[Naming],
 ) -> io::Result<()> {
-    let (mut ahead, mut gathered) = (order.iter().skip(PREFETCH_AHEAD), Vec::<Gathered>::new());
+    let (mut ahead, mut gathered) =
+        (order.get(PREFETCH_AHEAD..).unwrap_or_default().iter(), vec![]);
     run.postings(|table, totals, run| {
         for wallet in wallets(order) {
             let (mut sum, mut is_sorted, mut last) = (0i64, true, i64::MIN);
             gathered.clear();
-            gathered.extend(wallet.iter().map(|&WalletOrder { link, .. }| {
+            for &WalletOrder { link, .. } in wallet {
                 if let Some(later) = ahead.next() {
                     postings.get(later.link).prefetch();
-                    meridian_model::prefetch(&namings[later.link as usize]);
+                    prefetch_beyond(&namings[0], later.link as usize);
                 }
                 let posting @ &Posting { timestamp, change, .. } = postings.get(link);
                 (sum, is_sorted, last) =
                     (sum.wrapping_add(change), is_sorted & (last < timestamp), timestamp);
-                Gathered {
+                gathered.push(Gathered {
                     timestamp,
                     is_named: namings[link as usize] != Naming::Nameless,
                     posting,
-                }
-            }));
+                });
+            }
             if !is_sorted {
                 sort_wallet(&mut gathered);
             }
