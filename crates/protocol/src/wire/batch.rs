@@ -417,8 +417,8 @@ mod tests {
         assert_round_trip(Batch { head, rows: numbers().map(row).collect() });
         let length = |rows: u64| {
             let mut bytes = vec![];
-            Batch { head, rows: (1 << 60..).take(rows as usize).map(row).collect() }
-                .put(&mut bytes);
+            let run = (1 << 60..).take(rows as usize).map(|n| Stamped { position: n, ..row(n) });
+            Batch { head, rows: run.collect() }.put(&mut bytes);
             bytes.len()
         };
         assert_eq!(length(11) - length(1), 0);
