@@ -48,7 +48,8 @@ A profile of one heavy simulation was flat, with no function above 5%.
 | Models, sweeps and seeds run at idle priority beside those. | Not measured. Their 150 or so core-minutes should fill the time that the others spend waiting. |
 | The profile `everyday`. | 23 core-minutes from nothing, and 11 s after a file of the engine was touched. It took 215 s at the lowest priority under a load of 100. |
 
-We expect about 16 minutes for the whole: four to compile, seven for the simulations beside the outside checks, and five for the tests that have the machine alone.
+We expected about 16 minutes for the whole: four to compile, seven for the simulations beside the outside checks, and five for the tests that have the machine alone.
+That was too hopeful. Two runs from a fresh clone took 1,229 and 1,225 s, against 2,139 for 0.4.0. In the first, the build took 223 s, the seeds 638, the cluster tests about 242 and the upgrade 70.
 The cluster tests could join the queue and save three more. They stay alone, since a busy machine is how they have failed by chance.
 
 Each of the audit's runs has fixed ports below 20,000. A detached cluster holds no claim on its block, so one that is wholly stopped could lose its ports to another that starts.
