@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import signal
 import socket
 import subprocess
 import time
@@ -21,6 +22,20 @@ def wait_until(what: str, holds: Callable[[], bool]) -> None:
     while not holds():
         assert time.monotonic() < deadline, f"it never happened that {what}"
         time.sleep(0.01)
+
+
+def pause(pid: int) -> None:
+    """A process runs on after SIGSTOP until one of its threads gets a core to take the signal."""
+    os.kill(pid, signal.SIGSTOP)
+
+    def has_stopped(thread: Path) -> bool:
+        try:
+            return "(stopped)" in (thread / "status").read_text()
+        except (FileNotFoundError, ProcessLookupError):
+            return True
+
+    threads = Path(f"/proc/{pid}/task")
+    wait_until("every thread stopped", lambda: all(map(has_stopped, threads.iterdir())))
 
 
 class Driver:

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import CLIENTS, Cluster, Driver, local_cluster, wait_until
+from harness import CLIENTS, Cluster, Driver, local_cluster, pause, wait_until
 
 BALANCE = 1_000_000
 
@@ -237,7 +237,7 @@ def test_a_transfer_that_left_stays_unknown_although_no_later_try_can_connect(cl
         return {driver.name: driver.receive()[0].split()[0] for driver in drivers}
 
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        pause(pid)
     pay(201)
     time.sleep(2)
     for pid in pids:
