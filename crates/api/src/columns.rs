@@ -203,7 +203,7 @@ mod tests {
         let mut batch = pb::Batch { ping: true, sent_micros: 7, ..Default::default() };
         for tag in 0..6 {
             let legs =
-                [(tag, -5), (scatter(tag), 5)].map(|(wallet, change)| Leg { wallet, change });
+                [(tag, -5), (scatter(tag + 1), 5)].map(|(wallet, change)| Leg { wallet, change });
             let reference = "é".repeat(tag as usize % 3).into();
             let transfer = Transfer::new(
                 scatter(tag).into(),

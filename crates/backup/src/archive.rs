@@ -105,8 +105,11 @@ async fn a_read_from_a_server_that_is_down_ends_only_by_its_timeout() {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let endpoint = format!("http://{}", socket.local_addr().unwrap());
-    let variable =
-        |name: &str| Some(if name == "AWS_ENDPOINT_URL" { &endpoint } else { "x" }.into());
+    let variable = |name: &str| match name {
+        "AWS_ENDPOINT_URL" => Some(endpoint.clone()),
+        "AWS_ACCESS_KEY_ID" | "AWS_SECRET_ACCESS_KEY" => Some("x".into()),
+        _ => None,
+    };
     let location = Location::parse_unseen("s3://bucket/archive", variable).unwrap();
     let patience = PATIENCE + Duration::from_secs((5 << 20) / BYTES_PER_SECOND_MIN);
     tokio::time::timeout(patience, location.get_range("a", 0..1)).await.unwrap_err();
