@@ -25,9 +25,13 @@ type Interval struct{ Earliest, Latest Timestamp }
 // An ID names a transfer among those of its owner. A UUID converts to it.
 type ID [16]byte
 
-// NewID draws a random id. Save it before the transfer is sent.
+// NewID makes a UUIDv7. Save it before the transfer is sent.
+//
+// Such ids rise with time, so a node need not search old history to know that one is new.
 func NewID() (id ID) {
-	rand.Read(id[:])
+	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16)
+	rand.Read(id[6:])
+	id[6], id[8] = 0x70|id[6]&0x0f, 0x80|id[8]&0x3f
 	return id
 }
 

@@ -25,3 +25,11 @@ func TestAnIDOf32DigitsHasTheZeroThatCommandsWant(t *testing.T) {
 		}
 	}
 }
+
+func TestNewIDsDifferAndBeginWithTheTime(t *testing.T) {
+	before, id := time.Now().UnixMilli(), NewID()
+	high, low := id.halves()
+	if millis := int64(high >> 16); millis < before || millis > time.Now().UnixMilli() || high>>12&15 != 7 || low>>62 != 2 || id == NewID() {
+		t.Fatalf("%x is no new UUIDv7", id)
+	}
+}

@@ -4,6 +4,12 @@
 /** A whole number of up to 128 bits, or a UUID with its hyphens. Save it before the write is sent. */
 export type Id = bigint | string;
 
+/** Makes a UUIDv7. Such ids rise with time, so a node need not search old history to know that one is new. */
+export function newId(): string {
+  const millis = Date.now().toString(16).padStart(12, "0");
+  return `${millis.slice(0, 8)}-${millis.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+}
+
 /** Names an operation. */
 export interface Identity<I extends Id = Id> {
   owner: bigint;

@@ -28,6 +28,7 @@ mod dial;
 mod error;
 mod files;
 mod follow;
+mod id;
 mod keyring;
 mod pipeline;
 mod retry;
@@ -44,6 +45,7 @@ pub use follow::discover;
 pub use meridian_api::{Cursor, Lines, Period};
 pub use meridian_cluster::{ClusterFile, Role};
 use meridian_time::Timestamp;
+pub use id::new_id;
 pub use pipeline::{Answer, Completion, Feed, Item, Pipeline, Snapshot};
 pub use {meridian_model as model, meridian_time as time};
 // For the simulator, which runs the dispatcher over connections of its own.

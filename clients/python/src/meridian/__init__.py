@@ -35,6 +35,7 @@ from meridian._values import (
     Wallet,
     WalletBalance,
     Wallets,
+    new_id,
 )
 
 __all__ = [
@@ -81,4 +82,5 @@ __all__ = [
     "Wallet",
     "WalletBalance",
     "Wallets",
+    "new_id",
 ]

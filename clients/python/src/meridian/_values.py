@@ -1,12 +1,23 @@
 """What is sent and received. Timestamps are nanoseconds since 1970, and amounts are minor units."""
 
 import enum
+import secrets
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from typing import Final, Literal, NamedTuple, TypeAlias
 
 from meridian._errors import MeridianError
+
+
+def new_id() -> int:
+    """A UUIDv7. Save it before the transfer is sent.
+
+    Such ids rise with time, so a node need not search old history to know that one is new.
+    """
+    high = time.time_ns() // 1_000_000 << 16 | 7 << 12 | secrets.randbits(12)
+    return high << 64 | 2 << 62 | secrets.randbits(62)
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,7 +40,7 @@ class Transfer:
     """A movement of money. However often one (owner, id) is sent, it has one outcome."""
 
     id: int
-    """Up to 128 bits. `uuid.UUID.int` fits."""
+    """Up to 128 bits. `uuid.UUID.int` fits, and `new_id` makes one."""
     legs: Mapping[int, int]
     """Each wallet's change, negative for a debit. They sum to zero."""
     owner: int | None = None

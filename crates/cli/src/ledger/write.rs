@@ -12,7 +12,7 @@ use super::times::{Moment, date};
 
 #[derive(clap::Args)]
 pub struct Write {
-    /// A number of up to 128 bits, or a UUID. The same owner and id never take effect twice. [default: random]
+    /// A number of up to 128 bits, or a UUID. The same owner and id never take effect twice. [default: a new UUIDv7]
     #[arg(long)]
     id: Option<Id>,
     /// The wallet that the id belongs to. [default: the lowest-numbered debited wallet]
@@ -57,7 +57,7 @@ impl Write {
             None => None,
         };
         let expiry = if let Kind::Hold { expiry, .. } = kind { Some(expiry) } else { None };
-        let id = self.id.unwrap_or_else(|| Id(rand::random()));
+        let id = self.id.unwrap_or_else(|| Id(meridian_client::new_id()));
         let transfer = Transfer::of_kind(id.0, self.owner, kind, deadline, self.reference.into());
         let transfer = session.explain(transfer.map_err(Error::from))?;
         let owner = transfer.identity.owner;

@@ -23,6 +23,17 @@ public record Transfer(UUID id, List<Leg> legs, long owner, String currency, Str
     legs = List.copyOf(legs);
   }
 
+  /**
+   * Makes a UUIDv7. Save it before the transfer is sent. Such ids rise with time, so a node need
+   * not search old history to know that one is new.
+   */
+  public static UUID newId() {
+    UUID random = UUID.randomUUID();
+    long high =
+        (System.currentTimeMillis() << 16) | 0x7000 | (random.getMostSignificantBits() & 0xfff);
+    return new UUID(high, random.getLeastSignificantBits());
+  }
+
   /** Its owner is the lowest-numbered debited wallet. */
   public static Transfer of(UUID id, List<Leg> legs) {
     Comparator<Leg> debitsFirst = Comparator.comparing(leg -> leg.change() >= 0);

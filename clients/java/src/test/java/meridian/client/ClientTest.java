@@ -167,6 +167,15 @@ class ClientTest {
   }
 
   @Test
+  void newIdsBeginWithTheTime() {
+    long before = System.currentTimeMillis();
+    var id = Transfer.newId();
+    long millis = id.getMostSignificantBits() >>> 16;
+    assertTrue(before <= millis && millis <= System.currentTimeMillis());
+    assertEquals(List.of(7, 2), List.of(id.version(), id.variant()));
+  }
+
+  @Test
   void onlyTheNodesWordOnEveryTryRulesOutAnEffect() {
     assertEquals(MeridianException.Invalid.class, resultOf(NO_WALLET));
     assertEquals(MeridianException.Invalid.class, resultOf(OVERLOADED, NO_WALLET));
