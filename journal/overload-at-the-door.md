@@ -37,7 +37,8 @@ Go clients open a stream for each batch. 100 of them, at one transfer to a batch
 | **it gathers tries for 200 ms** | **16,600 to 22,400** | **236 ms** | **0** |
 
 So holding requests back was the wrong answer to too many calls: it refused what larger batches could carry. The node now says which it is, `busy` or `lasting`, and the client has an answer to each.
-60 Java clients confirmed 15,500 to 19,900 of 18,000 a second, where 6,000 fill the cluster without gathering.
+60 Java clients confirmed 15,500 to 19,900 of 18,000 a second, against a cluster that began to refuse at 6,000.
+60 Python clients could load only a cluster on a quarter of a core, which took 2,500 a second. Of 6,000 they confirmed 3,000 to 6,300, and missed nothing afterwards.
 
 ## Thought through, and not built
 - **Backpressure alone,** by not reading or by fewer streams. It is free for the node, but the queue is then first in, first out in the caller. Every call reaches the node just before its deadline, and none is answered in time.
@@ -54,3 +55,16 @@ So holding requests back was the wrong answer to too many calls: it refused what
 - A node that dies while it is overloaded is noticed up to 1.5 s later.
 - One connection that alone outruns its thread is never refused, since its backlog stays in its socket. No stock client is that fast.
 - The rest of 40 ms for a refused connection is there for callers that retry at once. Its gain was not measured by itself.
+
+## A flood of reads
+One token's strong reads fill every turn of the lanes, and a payment takes eight turns. Nothing need be refused for its median to rise tenfold. An auditor's fixed rate would not do for payers' tokens, since a service that only reads may rightly need a whole idle cluster.
+So a token that reads over 16 times as much as it pays shares a rate with its like, but only while the node has payers and a lane wants over 70% of a core. The rate follows that load.
+
+Three nodes on two cores took 10,000 payments a second, and for 5 s 200,000 reads a second of 16 wallets each.
+
+| | payers' median with no flood, ms | in its first second | in the others | reads served a second |
+|---|---|---|---|---|
+| before | 11 to 16 | 330 | 142 to 175 | 60,000 |
+| now | 12 to 17 | 354 | 17 to 20 | 17,000 |
+
+**The first second is no better,** since the load is known only 100 to 200 ms later, and by then the lanes have a backlog. Starting every reader at a low rate would mend that, and would refuse harmless bursts on idle nodes.

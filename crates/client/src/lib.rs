@@ -42,10 +42,10 @@ pub use dial::Credentials;
 pub use error::{Cause, Error, SetupError};
 pub use files::{Courier, fetch_host_file};
 pub use follow::discover;
+pub use id::new_id;
 pub use meridian_api::{Cursor, Lines, Period};
 pub use meridian_cluster::{ClusterFile, Role};
 use meridian_time::Timestamp;
-pub use id::new_id;
 pub use pipeline::{Answer, Completion, Feed, Item, Pipeline, Snapshot};
 pub use {meridian_model as model, meridian_time as time};
 // For the simulator, which runs the dispatcher over connections of its own.

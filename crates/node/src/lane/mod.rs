@@ -82,6 +82,7 @@ pub struct Lanes {
     /// Requests refused before they reached an engine.
     pub shed: AtomicU64,
     pub refused_busy: AtomicU64,
+    pub refused_floods: AtomicU64,
     pub period: SharedPeriod,
     pub payments: Payments,
 }
@@ -100,6 +101,7 @@ impl Lanes {
             relieved_batches: AtomicUsize::new(0),
             shed: AtomicU64::new(0),
             refused_busy: AtomicU64::new(0),
+            refused_floods: AtomicU64::new(0),
             period,
             payments: Payments::new(Instant::now()),
         }

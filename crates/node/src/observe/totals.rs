@@ -42,6 +42,11 @@ impl Node {
                 self.lanes.refused_busy.load(Relaxed),
             ),
             (
+                "refused_floods",
+                "Calls and batches of reads refused to leave time for payments.",
+                self.lanes.refused_floods.load(Relaxed),
+            ),
+            (
                 "log_lines_lost",
                 "Lines of the diagnostic log dropped because stderr did not keep up.",
                 LogOutput::lines_lost(),

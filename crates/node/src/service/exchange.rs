@@ -30,7 +30,7 @@ use tonic::{Status, Streaming};
 
 use super::access::Denial;
 use super::dealer::Deal;
-use super::door::{self, Kind, Pass};
+use super::door::{self, Kind, Pass, Work};
 use super::meters::Caller;
 use crate::lane::{FULL, Outlet, Tagged};
 use crate::port::Charge;
@@ -158,10 +158,16 @@ impl Exchange {
     /// Batches that find the stream idle cost what a call does, and count as one. Admission limits the others.
     fn knock(&mut self, batches: &[pb::Batch], items: usize) -> Result<(), Refusal> {
         let Caller { meters, permit, role, .. } = &self.caller;
-        if self.unanswered == 0 && items > 0 && *role != Role::Auditor {
-            let kind =
-                if batches.iter().any(pb::Batch::has_writes) { Kind::Write } else { Kind::Read };
-            self.pass = Some(door::enter(&meters.lanes, Instant::now(), kind, permit.id)?);
+        if items == 0 || *role == Role::Auditor {
+            return Ok(());
+        }
+        let reads = batches.iter().filter_map(|it| it.reads.as_ref());
+        let read_weight = reads.clone().map(|it| it.tags.len() + it.wallets.len() / 4).sum();
+        let (writes, now) = (items - reads.map(|it| it.tags.len()).sum::<usize>(), Instant::now());
+        door::check_flood(&meters.lanes, now, permit.id, Work { read_weight, writes })?;
+        if self.unanswered == 0 {
+            let kind = if writes > 0 { Kind::Write } else { Kind::Read };
+            self.pass = Some(door::join_line(&meters.lanes, now, kind, permit.id)?);
         }
         Ok(())
     }
