@@ -51,6 +51,7 @@ Release 0.4.0 survived none of these runs. It promised order only for steps with
 | 21073, 39084 | Masters on sources 14 ms wide booked a step differently, and their quorum was too wide for a node. | They then take their region's offset. |
 | 37887, 38929 | Four of seven sources disagreed with three. The four kept their time for a restart, and the three chose another, so neither had five. | A master keeps its source's time only while no more than `liars` contradict it. |
 | 23834 | Two masters followed their own clocks and two a far region, and a quorum was three. The first draft of the lags brought this out. | A clock is preferred to a far region only if a quorum will follow it. |
+| 252, of the ledger's seeds | A master kept one range of lags for each sign. Steps of +6, −12 and +6 s made those reach down to 1 ms, so any blindness widened the covers, and nodes stopped. | It keeps up to six separate ranges. |
 
 **Checked by** fresh seeds of the masters' world. Those from 1,000,000,000 on draw only steps that one region sees first, beside outages of all kinds.
 Before the last fix, 8,000 ordinary ones and 3,000 with trusted disks passed, and one of 4,000 of those failed. After it, 6,300 of those and 2,000 ordinary ones passed.

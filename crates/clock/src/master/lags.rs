@@ -9,14 +9,17 @@ use super::source::SLIP_MAX;
 /// No two regions' margins hold a larger step.
 const HELD_MAX: Span = FAR_MARGIN_MAX.ppm(2_000_000);
 
+/// A few steps are told apart. The lags of more are joined, which can only widen a cover.
+const RANGES_MAX: usize = 6;
+
 /// From the least to the greatest.
 pub(crate) type Range = (Span, Span);
 
 /// How far this master's source is ahead of one that has taken only the first few of its steps, or none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Lags {
-    /// One for each way, and between them one for what is too small to count until more steps add to it.
-    ranges: [Option<Range>; 3],
+    /// In order, and apart. They include what is too small to count until more steps add to it.
+    ranges: [Option<Range>; RANGES_MAX],
     /// Whether later steps have about undone earlier ones. A source that has taken none then looks like one that has taken all.
     pub is_undone: bool,
 }
@@ -40,9 +43,8 @@ impl Lags {
     /// Those that are larger than `least`, either way.
     pub fn beyond(self, least: Span) -> impl Iterator<Item = Range> {
         let [below, _, above] = sides(least);
-        [(self.ranges[0], below), (self.ranges[2], above)]
-            .into_iter()
-            .filter_map(|it| common(it.0?, it.1))
+        let kept = self.ranges.into_iter().flatten();
+        kept.flat_map(move |it| [common(it, below), common(it, above)]).flatten()
     }
 
     pub fn ranges(self) -> impl Iterator<Item = Range> {
@@ -53,11 +55,17 @@ impl Lags {
         self.ranges().next().is_none()
     }
 
-    fn with(mut self, range: Range) -> Self {
-        for (kept, side) in self.ranges.iter_mut().zip(sides(SLIP_MAX)) {
-            *kept = kept.iter().copied().chain(common(range, side)).reduce(hull);
+    /// Joins the ranges that meet, and the nearest two if there are too many.
+    fn with(self, range: Range) -> Self {
+        let mut all = Vec::from_iter(self.ranges.into_iter().flatten().chain([range]));
+        all.sort_unstable();
+        while let Some((gap, at)) = (1..all.len()).map(|at| (all[at].0 - all[at - 1].1, at)).min()
+            && (gap <= Span::ZERO || all.len() > RANGES_MAX)
+        {
+            let next = all.remove(at);
+            all[at - 1] = hull(all[at - 1], next);
         }
-        self
+        Self { ranges: std::array::from_fn(|at| all.get(at).copied()), ..self }
     }
 }
 
@@ -93,10 +101,23 @@ fn small_steps_add_up_and_a_step_that_is_undone_still_counts() {
         Vec::from_iter(lags.ranges().map(|it| (it.0.as_nanos() / 1_000, it.1.as_nanos() / 1_000)))
     };
     assert_eq!(after(&[900]), []);
-    assert_eq!(after(&[900, 900, 900]), [(1_800, 2_700)]);
+    assert_eq!(after(&[900, 900, 900]), [(1_800, 1_800), (2_700, 2_700)]);
     assert_eq!(after(&[5_000, -5_000]), [(-5_000, -5_000)]);
     let [up, down, far] = [5, -5, 1_000].map(Span::from_millis);
     let undone = Lags::default().after(up).after(down);
     assert!(undone.is_undone && !undone.after(far).is_undone);
-    assert_eq!(after(&[5_000, 1_000_000]), [(1_000_000, 1_005_000)]);
+    assert_eq!(after(&[5_000, 1_000_000]), [(1_000_000, 1_000_000), (1_005_000, 1_005_000)]);
+}
+
+#[test]
+fn large_steps_leave_no_small_lag_and_many_steps_lose_none() {
+    let after = |steps: &[Span]| steps.iter().fold(Lags::default(), |it, &by| it.after(by));
+    let lags = after(&[6, -12, 6].map(Span::from_secs));
+    assert_eq!(Vec::from_iter(lags.ranges()), [-6, 6].map(Span::from_secs).map(|it| (it, it)));
+
+    let steps = [3, -70, 900, 11, -2_000, 40, 5, -300, 7_000, 13].map(Span::from_millis);
+    for first in 0..steps.len() {
+        let lag = steps[first..].iter().fold(Span::ZERO, |sum, &it| sum + it);
+        assert!(after(&steps).ranges().any(|it| common(it, (lag, lag)).is_some()), "{lag:?}");
+    }
 }
