@@ -45,6 +45,17 @@ Three nodes and the load shared three cores of a busy host, in the tests' profil
 
 I had guessed that JSON would cost the nodes a third more. It cost no more, probably since HTTP/1.1 has no frames, header tables or trailers. `wrk` checks only the codes, and got none but 200.
 
+Large requests went from Python to `meridian dev`, on the same cores:
+
+| | time |
+|---|--:|
+| 100,000 transfers, in 25 batches one after another | 1.1 s |
+| A transfer of 1,000 legs, median | 6.5 ms |
+| 10,000 balances, median | 5.4 ms, and 29 ms right after payments, where `wide_reads` is four times stricter |
+| A journal of 100,000 commits | 324 and 245 ms, against 277 for the command |
+
+61,000 requests with random faults in them each got an answer in JSON, and none a 500 or 504. Java, Go and Node's own HTTP clients read the answers too.
+
 ## The client
 
 It speaks gRPC over `node:http2`, and not JSON. That gives it columns, the nodes' `Failure`, and the shared suite's stand-in. `@grpc/grpc-js` was not tried: a call here is one message out, and its own reconnecting would hide whether a try had left.

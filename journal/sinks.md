@@ -41,5 +41,6 @@ Three nodes, the broker, the sink and the load shared three cores of a busy host
 
 - Beside `bench --workload peak --rate 30000`, a reader got each transaction's cursor 0.11 s after that cursor's time at the median, and 0.32 s at worst, over 126 transactions.
 - A backlog of 600,000 events took 4.4 and 3.6 s, the start included, which is 138,000 and 166,000 a second. The sink used 2.7 s of CPU. Printing the same feed took 2.5 s.
+- A webhook on loopback that did nothing took 100,000 events in 0.8 s.
 
 These cores cannot make 120,000 transfers a second, so the lag at that rate has not been measured.
