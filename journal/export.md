@@ -22,6 +22,7 @@ The journal lacks the currency of a plain transfer, and the feed has it. So both
 I expected formatting to be the limit. CSV took 1 s of CPU, and the rest was one node reading its rounds of pages in turn. The command now merges six partitions, which is a million rows a second. The first version was never committed.
 
 The `parquet` crate takes over two minutes of CPU to build optimised, even without Arrow. So only the release profile optimises it, and in the others it is the limit: 7 s of CPU here.
+With it optimised, 2.0 million rows from `meridian dev` took 2.2 and 2.7 s, with 1.3 s of the command's CPU, and CSV took 3.3 s. That is 0.6 to 0.9 million rows a second, from two nodes of one lane. No release build has been timed.
 
 ## What readers do to a CSV
 

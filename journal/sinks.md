@@ -13,7 +13,7 @@ Each was built alone, in the tests' profile.
 | `rdkafka`, which builds librdkafka from C | 35 s | 103 MB | Chosen. Its transactions are those that most other languages use. |
 | `kafka-protocol`, with a producer of our own | 74 s | 167 MB | It would have had TLS from rustls. But it builds more slowly, and we would own the protocol's hardest part. |
 
-I had guessed the opposite order of build times. The price is TLS: librdkafka wants OpenSSL, which every node's host would then need. So TLS and SCRAM are behind the feature `kafka-tls`.
+I had guessed the opposite order of build times. The price is TLS: librdkafka wants OpenSSL, which every node's host would then need. So TLS and SCRAM are behind the feature `kafka-tls`. It was tried once, against a broker with TLS and no SCRAM, and CI does not build it.
 
 ## Where the cursor goes
 

@@ -12,9 +12,7 @@ from grpc import ServicerContext
 from harness import CLIENTS
 from stand_in import NOW, client_of_stand_in, ledger
 
-pytestmark = pytest.mark.parametrize(
-    "name", [it for it in CLIENTS if it not in ("rust", "typescript")]
-)
+pytestmark = pytest.mark.parametrize("name", [it for it in CLIENTS if it != "rust"])
 
 TRANSFERS = 300
 
