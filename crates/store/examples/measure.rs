@@ -41,6 +41,9 @@ struct Args {
     /// Postings arrive up to this long after their timestamps.
     #[arg(long, default_value_t = 2)]
     late_ms: i64,
+    /// A lane starts a checkpoint when it has so many transfers that none covers.
+    #[arg(long, default_value_t = UNSAVED_TRANSFERS_MAX)]
+    unsaved: usize,
     /// Leaves out the log's entries, so that the CPU time is the books' alone.
     #[arg(long)]
     no_log: bool,
@@ -150,13 +153,13 @@ fn load(args: &Args, store: &Store, groups: &mut [Group], began: Instant) -> Tal
     let mut indexes = vec![0; groups.len()];
     for turn in 0.. {
         std::thread::sleep((began + TURN * turn).saturating_duration_since(Instant::now()));
-        if began.elapsed().as_secs() >= args.seconds {
+        if u64::from(turn) >= 1_000 * args.seconds {
             break;
         }
-        let (start, now) = (Instant::now(), Timestamp::ZERO + Span::from(began.elapsed()));
+        let (start, now) = (Instant::now(), Timestamp::ZERO + Span::from(TURN * turn));
         let at = random.random_range(0..groups.len());
         tally.postings += groups[at].transfer(count, now, args, &mut random);
-        if groups.iter().map(|group| group.unsaved).sum::<usize>() > UNSAVED_TRANSFERS_MAX {
+        if groups.iter().map(|group| group.unsaved).sum::<usize>() > args.unsaved {
             let fullest = groups.iter_mut().max_by_key(|group| group.unsaved).unwrap();
             // This is how a store that cannot keep up slows its lane down.
             fullest.wait_until_saved();
@@ -205,9 +208,13 @@ fn on_lanes<T: Send>(lanes: &mut [Vec<Group>], work: impl Fn(&mut [Group]) -> T 
 }
 
 fn cpu_time() -> Duration {
+    cpu_clock(libc::CLOCK_PROCESS_CPUTIME_ID)
+}
+
+fn cpu_clock(clock: libc::clockid_t) -> Duration {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` outlives the call.
-    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
+    unsafe { libc::clock_gettime(clock, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
@@ -228,14 +235,16 @@ fn spread(name: &str, mut times: Vec<Duration>) {
     }
 }
 
+/// By this thread's CPU time, which a busy machine changes least.
 fn time_each<T>(name: &str, mut call: impl FnMut() -> T) {
-    let (start, mut calls) = (Instant::now(), 0);
-    while start.elapsed() < Duration::from_millis(300) {
+    let (start, mut calls) = (cpu_clock(libc::CLOCK_THREAD_CPUTIME_ID), 0);
+    let elapsed = || cpu_clock(libc::CLOCK_THREAD_CPUTIME_ID) - start;
+    while elapsed() < Duration::from_millis(300) {
         let more = calls / 8 + 1;
         (0..more).for_each(|_| drop(std::hint::black_box(call())));
         calls += more;
     }
-    println!("{name}: {:.1?}", start.elapsed() / calls);
+    println!("{name}: {:.1?}", elapsed() / calls);
 }
 
 /// Checks new identities as a lane does, a turn's worth at a time, for as long as `lasting`.
@@ -326,9 +335,24 @@ fn measure_reads(lane: &[Group], end: Timestamp) {
     time_each("a payer's statement, up to 100 lines", || {
         book.statement(slot(&mut random), Position::end_of(Timestamp::ZERO), end, 100).unwrap()
     });
+    // The first has a quarter of the postings. The second just fills blocks of its own, and the third does not.
+    for rank in [0, 5, 250] {
+        let slot = (rank * 2_654_435_761 % u64::from(book.wallets())) as u32;
+        time_each(&format!("1,000 lines of the wallet of rank {rank}"), || {
+            book.statement(slot, Position::end_of(early(&mut random)), end, 1_000).unwrap()
+        });
+    }
     time_each("1,000 rows of the journal", || {
         book.journal(Position::end_of(early(&mut random)), end, 1_000).unwrap()
     });
+}
+
+/// Until nothing has been written for a while.
+fn wait_for_merges(store: &Store) {
+    let mut written = None;
+    while written.replace(store.stats().book_bytes_written) != written {
+        std::thread::sleep(Duration::from_secs(3));
+    }
 }
 
 fn measure_load(args: &Args, store: &Store, lanes: &mut [Vec<Group>]) {
@@ -341,13 +365,16 @@ fn measure_load(args: &Args, store: &Store, lanes: &mut [Vec<Group>]) {
         let sampler = scope.spawn(move || (0..6).map(sample).collect::<Vec<_>>().join(" "));
         (on_lanes(lanes, |lane| load(args, store, lane, began)), sampler.join().unwrap())
     });
+    let elapsed = began.elapsed();
+    wait_for_merges(store);
+    lanes.iter().flatten().for_each(|group| drop(group.book.saved()));
     let postings = tallies.iter().map(|tally| tally.postings).sum::<u64>() as f64;
     let turns: Vec<_> = tallies.iter().flat_map(|tally| tally.turns.clone()).collect();
     let each = |time: Duration| time.as_nanos() as f64 / postings;
     let after = store.stats();
     println!(
         "{:.0} postings/s; per posting {:.0} ns of CPU in all, {:.0} ns on a lane, {:.0} B of runs",
-        postings / began.elapsed().as_secs_f64(),
+        postings / elapsed.as_secs_f64(),
         each(cpu_time() - cpu),
         each(turns.iter().sum()),
         (after.book_bytes_written - before.book_bytes_written) as f64 / postings,
