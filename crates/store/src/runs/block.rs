@@ -26,6 +26,17 @@ pub const NARROW_BITS_MAX: u32 = 56;
 /// A bit for each column.
 pub type Columns = u16;
 
+/// [`Block::places`] of the first eight rows, by their bits.
+static PLACES: [[u16; 8]; 256] = {
+    let (mut all, mut at) = ([[0; 8]; 256], 0usize);
+    while at < 8 * 256 {
+        let (bits, row) = (at / 8, at % 8);
+        all[bits][row] = ((bits % (1 << row)).count_ones() << 1) as u16 | (bits >> row) as u16 & 1;
+        at += 1;
+    }
+    all
+};
+
 #[derive(Clone, Copy, Default)]
 struct Column {
     lowest: u64,
@@ -64,7 +75,7 @@ pub struct Block<const N: usize> {
     rows: usize,
     columns: [Column; N],
     /// For each row its place in the optional columns, and in the lowest bit whether it has one.
-    places: Vec<u32>,
+    places: Vec<[u16; 8]>,
     ends: Column,
     tails_start: usize,
 }
@@ -90,11 +101,10 @@ impl<const N: usize> Block<N> {
         let (optional, mut full_rows) = (Columns::from_le_bytes(input.array()?), 0);
         self.places.clear();
         if optional != 0 {
-            let bits = input.bytes(rows.div_ceil(8))?;
-            self.places.extend((0..rows).map(|row| {
-                let is_full = u32::from(bits[row / 8] >> (row % 8) & 1);
-                full_rows += is_full;
-                (full_rows - is_full) << 1 | is_full
+            self.places.extend(input.bytes(rows.div_ceil(8))?.iter().map(|&bits| {
+                let before = (full_rows << 1) as u16;
+                full_rows += bits.count_ones();
+                PLACES[usize::from(bits)].map(|place| place.wrapping_add(before))
             }));
         }
         for (number, column) in self.columns.iter_mut().enumerate() {
@@ -104,9 +114,8 @@ impl<const N: usize> Block<N> {
         }
         self.ends = Column::parse(&mut input, rows, length)?;
         self.tails_start = length - input.0.len();
-        let end = |row| self.ends.get(&self.bytes, row);
-        let rise = self.ends.width == 0 || (0..rows).map(end).is_sorted();
-        ensure(rise && end(rows - 1) == input.0.len() as u64, "a block's tails are out of place")?;
+        let end = self.ends.get(&self.bytes, rows - 1);
+        ensure(end == input.0.len() as u64, "a block's tails are out of place")?;
         self.rows = rows;
         Ok(())
     }
@@ -119,7 +128,7 @@ impl<const N: usize> Block<N> {
     /// Gives the row's number in a column.
     #[inline(always)]
     fn reader(&self, row: usize) -> impl Fn(&Column) -> u64 {
-        let place = self.places.get(row).map_or(0, |place| *place as usize);
+        let place = self.places.as_flattened().get(row).map_or(0, |&place| usize::from(place));
         let kept = (place as u64 & 1).wrapping_neg();
         move |column| match column.is_optional {
             true => column.get(&self.bytes, place >> 1) & kept,
@@ -150,7 +159,7 @@ impl<const N: usize> Block<N> {
             return tails;
         }
         let end = |row| self.ends.get(&self.bytes, row) as usize;
-        &tails[row.checked_sub(1).map_or(0, end)..end(row)]
+        tails.get(row.checked_sub(1).map_or(0, end)..end(row)).unwrap_or_default()
     }
 
     /// The first row at or above `key`, or the number of rows.
