@@ -6,8 +6,8 @@
 use std::mem;
 
 use meridian_model::{
-    Conditions, Failure, Invalid, Leg, Outcome, ReadAt, Reason, Reply, Request, SmallRequest,
-    Transfer, Verdict, WalletId,
+    Conditions, Failure, Invalid, Leg, Outcome, PlainTransfer, ReadAt, Reason, Reply, Request,
+    SmallRequest, Transfer, Verdict, WalletId,
 };
 use meridian_time::{Span, Timestamp};
 
@@ -212,7 +212,7 @@ impl pb::Batch {
     #[inline]
     pub fn give_to(self, items: &mut impl Items) -> Result<(), Malformed> {
         self.check()?;
-        self.transfers.into_iter().for_each(|it| it.give_to(items));
+        self.transfers.iter().for_each(|it| it.give_to(items));
         self.reads.iter().for_each(|it| it.give_to(items));
         for pb::BatchedOperation { tag, operation, millis_left } in self.operations {
             let operation = operation.unwrap_or_default();
@@ -244,19 +244,28 @@ impl pb::TransferColumns {
         agree.then_some(()).ok_or(Malformed("the transfer columns differ in length"))
     }
 
-    fn give_to(self, items: &mut impl Items) {
-        let mut references = self.references.into_iter();
+    #[inline]
+    fn give_to(&self, items: &mut impl Items) {
+        let mut room = [Leg { wallet: 0, change: 0 }; SmallRequest::WALLETS_MAX];
         let legs =
             lists(&self.leg_counts, &self.wallets).zip(lists(&self.leg_counts, &self.changes));
         for (index, (wallets, changes)) in legs.enumerate() {
             let id = pb::TransferId { high: self.id_high[index], low: self.id_low[index] }.into();
             let legs = wallets.iter().zip(changes).map(|(&wallet, &change)| Leg { wallet, change });
-            let owner = self.owners.get(index).copied();
-            let reference = references.next().unwrap_or_default().into();
-            let transfer = optional_currency(self.currencies.get(index).map_or("", String::as_str))
-                .and_then(|currency| Transfer::new(id, owner, legs.collect(), currency, reference));
+            let (tag, owner) = (self.tags[index], self.owners.get(index).copied());
             let conditions = conditions_at(&self.millis_left, &self.seen, index);
-            items.other(self.tags[index], transfer.map(Request::Transfer), conditions);
+            let reference = self.references.get(index).map_or("", String::as_str);
+            let currency = self.currencies.get(index).map_or(Ok(None), |it| optional_currency(it));
+            if let (Some(room), Ok(currency)) = (room.get_mut(..wallets.len()), currency) {
+                room.iter_mut().zip(legs.clone()).for_each(|(place, leg)| *place = leg);
+                if let Ok(transfer) = PlainTransfer::new(id, owner, room, currency, reference) {
+                    items.small(tag, SmallRequest::Transfer(transfer), conditions);
+                    continue;
+                }
+            }
+            let transfer = currency
+                .and_then(|it| Transfer::new(id, owner, legs.collect(), it, reference.into()));
+            items.other(tag, transfer.map(Request::Transfer), conditions);
         }
     }
 }

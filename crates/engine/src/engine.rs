@@ -405,10 +405,7 @@ impl<D: Disk> Engine<D> {
                 self.front.answered(lane, from, group, call, after, answer);
             }
             Message::Confirmed { group, ref batch } => {
-                for it in &batch.rows {
-                    let answer = Answer::Outcome(meridian_model::Outcome::confirmed(it.at));
-                    self.front.answered(lane, from, group, it.call, it.at, answer);
-                }
+                self.front.confirmed(lane, from, group, &batch.rows)
             }
             // By two clocks, so that one which runs ahead cannot stop its groups.
             Message::Ledger {
@@ -505,7 +502,7 @@ impl<D: Disk> Engine<D> {
             while self.front.admit_queued(&mut self.lane, PREFETCH_BATCH) {
                 self.empty_inbox();
             }
-            self.front.close_all_reads(&mut self.lane);
+            self.front.close_batches(&mut self.lane);
             self.groups.each_dirty(|group| group.wake(&mut self.lane));
             if self.lane.peers.inbox.is_empty() {
                 break;
@@ -562,6 +559,9 @@ impl<D: Disk> Engine<D> {
         match message {
             Message::Ledger { group, message } => {
                 self.groups.get(*group).inspect(|group| group.prefetch(message, step));
+            }
+            Message::Confirmed { batch, .. } if step == 1 => {
+                batch.rows.iter().for_each(|it| self.front.prefetch_row(it.call))
             }
             Message::Answer { call, .. } if step == 1 => self.front.prefetch(*call),
             _ => {}

@@ -8,7 +8,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Currency, DrawNote, Few, Identity, Leg, Operation, Plan, Transfer, WalletId};
+use crate::{
+    Currency, DrawNote, Few, Identity, Leg, Operation, PlainTransfer, Plan, Transfer, WalletId,
+};
 
 /// Stands where a plain transfer's reference would begin. No text has this byte.
 const OPERATION_FOLLOWS: u8 = 0xff;
@@ -58,13 +60,32 @@ fn put_long_length(out: &mut Vec<u8>, at: usize, length: usize) {
 #[inline]
 pub fn put_content(out: &mut Vec<u8>, transfer: &Transfer) {
     let Transfer { identity: _, legs, currency, reference, operation } = transfer;
+    put_parts(out, legs, *currency, operation.as_deref(), reference);
+}
+
+impl PlainTransfer<'_> {
+    /// As [`put_content`].
+    #[inline(always)]
+    pub fn put_content(self, out: &mut Vec<u8>) {
+        put_parts(out, self.legs, self.currency, None, self.reference);
+    }
+}
+
+#[inline(always)]
+fn put_parts(
+    out: &mut Vec<u8>,
+    legs: &[Leg],
+    currency: Option<Currency>,
+    operation: Option<&Operation>,
+    reference: &str,
+) {
     put_unsigned(out, (legs.len() as u64) << 1 | u64::from(currency.is_some()));
-    for leg in legs.iter() {
+    for leg in legs {
         put_unsigned(out, leg.wallet);
         put_signed(out, leg.change);
     }
     currency.inspect(|currency| out.extend_from_slice(&currency.0));
-    operation.as_ref().inspect(|operation| put_marked(out, operation));
+    operation.inspect(|operation| put_marked(out, operation));
     if !reference.is_empty() {
         out.extend_from_slice(reference.as_bytes());
     }

@@ -3,8 +3,8 @@
 
 use meridian_time::Timestamp;
 
-use crate::limits::SMALL_READ_WALLETS;
-use crate::{ReadAt, Request, WalletId};
+use crate::limits::{LEGS_PER_WEIGHT, SMALL_READ_WALLETS};
+use crate::{Currency, Identity, Leg, PlainTransfer, ReadAt, Request, WalletId};
 
 /// A strong or leased read of one wallet or a few.
 #[derive(Clone, Copy, Debug)]
@@ -16,9 +16,13 @@ pub struct SmallRead<'a> {
 #[derive(Clone, Copy, Debug)]
 pub enum SmallRequest<'a> {
     Read(SmallRead<'a>),
+    Transfer(PlainTransfer<'a>),
 }
 
 impl<'a> SmallRequest<'a> {
+    /// Of a read, or of a transfer's legs.
+    pub const WALLETS_MAX: usize = SMALL_READ_WALLETS;
+
     #[inline(always)]
     pub fn read(wallets: &'a [WalletId], at: ReadAt) -> Option<Self> {
         let is_small = (1..=SMALL_READ_WALLETS).contains(&wallets.len())
@@ -30,7 +34,18 @@ impl<'a> SmallRequest<'a> {
     pub fn of(request: &'a Request) -> Option<Self> {
         match request {
             Request::Balances { wallets, at } => Self::read(wallets, *at),
+            Request::Transfer(it) if it.legs.len() <= Self::WALLETS_MAX => {
+                it.plain().map(Self::Transfer)
+            }
             _ => None,
+        }
+    }
+
+    #[inline(always)]
+    pub fn for_each_wallet(self, mut each: impl FnMut(WalletId)) {
+        match self {
+            Self::Read(read) => read.wallets.iter().for_each(|&it| each(it)),
+            Self::Transfer(transfer) => transfer.legs.iter().for_each(|it| each(it.wallet)),
         }
     }
 
@@ -39,6 +54,7 @@ impl<'a> SmallRequest<'a> {
     pub fn first_wallet(self) -> WalletId {
         match self {
             Self::Read(read) => read.wallets[0],
+            Self::Transfer(transfer) => transfer.identity.owner,
         }
     }
 
@@ -47,6 +63,7 @@ impl<'a> SmallRequest<'a> {
     pub fn weight(self) -> usize {
         match self {
             Self::Read(read) => 1 + read.wallets.len() / 4,
+            Self::Transfer(transfer) => 1 + transfer.legs.len() / LEGS_PER_WEIGHT,
         }
     }
 }
@@ -54,6 +71,7 @@ impl<'a> SmallRequest<'a> {
 impl From<SmallRequest<'_>> for Request {
     fn from(small: SmallRequest) -> Self {
         match small {
+            SmallRequest::Transfer(transfer) => Self::Transfer(transfer.into()),
             SmallRequest::Read(SmallRead { wallets, is_leased }) => Self::Balances {
                 wallets: wallets.iter().copied().collect(),
                 at: if is_leased { ReadAt::Leased } else { ReadAt::Strong },
@@ -74,19 +92,28 @@ pub struct Conditions {
 #[derive(Clone, Copy)]
 enum Shape {
     Read { wallets: u8, is_leased: bool },
+    Transfer { identity: Identity, legs: u8, currency: Option<Currency>, reference: u16 },
 }
 
 #[derive(Clone, Default)]
 pub struct SmallRequests {
     heads: Vec<(Shape, Conditions)>,
     wallets: Vec<WalletId>,
+    legs: Vec<Leg>,
+    references: String,
     weight: usize,
 }
 
 impl SmallRequests {
-    pub fn reserve(&mut self, requests: usize) {
-        self.heads.reserve(requests);
-        self.wallets.reserve(2 * requests);
+    pub fn reserve(&mut self, (transfers, reads): (usize, usize)) {
+        self.heads.reserve_exact(transfers + reads);
+        self.wallets.reserve_exact(2 * reads);
+        self.legs.reserve_exact(5 * transfers / 2);
+    }
+
+    #[inline]
+    pub fn has_transfers(&self) -> bool {
+        !self.legs.is_empty()
     }
 
     #[inline(always)]
@@ -96,6 +123,18 @@ impl SmallRequests {
             SmallRequest::Read(SmallRead { wallets, is_leased }) => {
                 wallets.iter().for_each(|&wallet| self.wallets.push(wallet));
                 Shape::Read { wallets: wallets.len() as u8, is_leased }
+            }
+            SmallRequest::Transfer(PlainTransfer { identity, legs, currency, reference }) => {
+                legs.iter().for_each(|&leg| self.legs.push(leg));
+                if !reference.is_empty() {
+                    self.references.push_str(reference);
+                }
+                Shape::Transfer {
+                    identity,
+                    legs: legs.len() as u8,
+                    currency,
+                    reference: reference.len() as u16,
+                }
             }
         };
         self.heads.push((shape, conditions));
@@ -120,17 +159,27 @@ impl SmallRequests {
     pub fn prefetch(&self) {
         crate::prefetch_all(&self.heads);
         crate::prefetch_all(&self.wallets);
+        crate::prefetch_all(&self.legs);
     }
 
     #[inline(always)]
     pub fn iter(&self) -> impl Iterator<Item = (SmallRequest<'_>, Conditions)> {
-        let mut all_wallets = &self.wallets[..];
+        let (mut all_wallets, mut all_legs) = (&self.wallets[..], &self.legs[..]);
+        let mut references = self.references.as_str();
         self.heads.iter().map(move |&(shape, conditions)| {
             let request = match shape {
                 Shape::Read { wallets: count, is_leased } => {
                     let wallets;
                     (wallets, all_wallets) = all_wallets.split_at(count.into());
                     SmallRequest::Read(SmallRead { wallets, is_leased })
+                }
+                Shape::Transfer { identity, legs: count, currency, reference: bytes } => {
+                    let (legs, mut reference);
+                    ((legs, all_legs), reference) = (all_legs.split_at(count.into()), "");
+                    if bytes > 0 {
+                        (reference, references) = references.split_at(bytes.into());
+                    }
+                    SmallRequest::Transfer(PlainTransfer { identity, legs, currency, reference })
                 }
             };
             (request, conditions)

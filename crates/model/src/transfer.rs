@@ -109,13 +109,58 @@ impl Transfer {
         currency: Option<Currency>,
         reference: Box<str>,
     ) -> Result<Self, Invalid> {
+        let identity = PlainTransfer::new(id, owner, &mut legs, currency, &reference)?.identity;
+        Ok(Self { identity, legs, currency, reference, operation: None })
+    }
+
+    /// None for an operation.
+    #[inline(always)]
+    pub fn plain(&self) -> Option<PlainTransfer<'_>> {
+        let &Self { identity, ref legs, currency, ref reference, ref operation } = self;
+        operation.is_none().then(|| PlainTransfer { identity, legs, currency, reference })
+    }
+}
+
+/// A [`Transfer`] that is no operation, wherever its parts lie.
+#[derive(Clone, Copy, Debug)]
+pub struct PlainTransfer<'a> {
+    pub identity: Identity,
+    pub legs: &'a [Leg],
+    pub currency: Option<Currency>,
+    pub reference: &'a str,
+}
+
+impl From<PlainTransfer<'_>> for Transfer {
+    fn from(PlainTransfer { identity, legs, currency, reference }: PlainTransfer) -> Self {
+        Self {
+            identity,
+            legs: legs.iter().copied().collect(),
+            currency,
+            reference: reference.into(),
+            operation: None,
+        }
+    }
+}
+
+impl<'a> PlainTransfer<'a> {
+    /// As [`Transfer::new`]. It sorts the legs.
+    #[inline(always)]
+    pub fn new(
+        id: TransferId,
+        owner: Option<WalletId>,
+        legs: &'a mut [Leg],
+        currency: Option<Currency>,
+        reference: &'a str,
+    ) -> Result<Self, Invalid> {
         if !(2..=LEGS_MAX).contains(&legs.len()) {
             return Err(Invalid::LegCount { count: legs.len() as u64 });
         }
         if reference.len() > REFERENCE_BYTES_MAX {
             return Err(Invalid::ReferenceTooLong);
         }
-        legs.sort_unstable_by_key(|leg| leg.wallet);
+        if !legs.is_sorted_by_key(|leg| leg.wallet) {
+            legs.sort_unstable_by_key(|leg| leg.wallet);
+        }
         if let Some(pair) = legs.windows(2).find(|pair| pair[0].wallet == pair[1].wallet) {
             return Err(Invalid::RepeatedWallet { wallet: pair[0].wallet });
         }
@@ -131,7 +176,7 @@ impl Transfer {
         if legs.iter().all(|leg| leg.wallet != owner) {
             return Err(Invalid::OwnerNotALeg { owner });
         }
-        Ok(Self { identity: Identity { owner, id }, legs, currency, reference, operation: None })
+        Ok(Self { identity: Identity { owner, id }, legs, currency, reference })
     }
 }
 

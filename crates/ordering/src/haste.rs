@@ -10,7 +10,7 @@
 //! get into a log. The front has only older readings to compare with, but no answer rests on that.
 
 use meridian_links::Peers;
-use meridian_model::{GroupId, NodeId, Transfer};
+use meridian_model::{GroupId, NodeId, PlainTransfer, Transfer};
 use meridian_protocol::{Turn, timing};
 use meridian_time::{Interval, Span, Timestamp};
 
@@ -25,10 +25,29 @@ const SLOW_HOP: Span = Span::from_millis(15);
 impl TimeOrder {
     /// Whether hops have been quick, and another machine has told of a time not far below ours.
     #[inline]
-    pub fn may_hasten(&self, turn: &Turn) -> bool {
+    fn may_hasten(&self, turn: &Turn) -> bool {
         turn.now >= self.haste_after
             && !self.needs_third_clock(turn)
             && self.clock.is_ok_and(|own| own.latest <= self.proved_past(turn) + AHEAD_MAX)
+    }
+
+    /// As the front. `groups` are that of its owner, and those of all its legs.
+    #[inline(always)]
+    pub fn may_hasten_plain(
+        &self,
+        turn: &Turn,
+        peers: &Peers,
+        transfer: PlainTransfer,
+        (owner, groups): (GroupId, impl Iterator<Item = GroupId>),
+    ) -> bool {
+        let Some(leader) = peers.routes.leader(owner) else { return false };
+        self.may_hasten(turn)
+            && self.needs_second_clock(turn)
+            && debits_only_its_owner(transfer)
+            && match leader.node == turn.config.me.node {
+                true => near_participant(turn, peers, owner, groups).is_some(),
+                false => self.is_paired_with(turn, peers, leader.node),
+            }
     }
 
     /// As the front.
@@ -70,11 +89,8 @@ impl TimeOrder {
         let sharding = turn.config.topology.sharding;
         let owner = sharding.group_of(transfer.identity.owner);
         let legs = transfer.legs.iter().filter(|leg| leg.wallet != transfer.identity.owner);
-        let suits = |&group: &GroupId| {
-            group != owner
-                && peers.routes.leader(group).is_some_and(|it| is_near(turn, peers, it.node))
-        };
-        legs.map(|leg| sharding.group_of(leg.wallet)).find(suits).filter(|_| is_simple(transfer))
+        let groups = legs.map(|leg| sharding.group_of(leg.wallet));
+        near_participant(turn, peers, owner, groups).filter(|_| is_simple(transfer))
     }
 
     /// Whether our clock and that of `node` are the two, if one is the front and the other leads the owner's group.
@@ -87,7 +103,12 @@ impl TimeOrder {
         node: NodeId,
         transfer: &Transfer,
     ) -> bool {
-        !self.third_clock.has_three_others && is_near(turn, peers, node) && is_simple(transfer)
+        self.is_paired_with(turn, peers, node) && is_simple(transfer)
+    }
+
+    #[inline(always)]
+    fn is_paired_with(&self, turn: &Turn, peers: &Peers, node: NodeId) -> bool {
+        !self.third_clock.has_three_others && is_near(turn, peers, node)
     }
 
     /// As that leader: the stamp that both clocks vouch for.
@@ -101,6 +122,18 @@ impl TimeOrder {
     }
 }
 
+#[inline(always)]
+fn near_participant(
+    turn: &Turn,
+    peers: &Peers,
+    owner: GroupId,
+    mut groups: impl Iterator<Item = GroupId>,
+) -> Option<GroupId> {
+    groups.find(|&it| {
+        it != owner && peers.routes.leader(it).is_some_and(|it| is_near(turn, peers, it.node))
+    })
+}
+
 #[inline]
 fn is_near(turn: &Turn, peers: &Peers, node: NodeId) -> bool {
     turn.is_other_machine(node) && turn.is_in_our_region(node) && !peers.is_sick(turn, node)
@@ -110,7 +143,10 @@ fn is_near(turn: &Turn, peers: &Peers, node: NodeId) -> bool {
 /// could be declined, and a round of replication would be lost.
 #[inline]
 fn is_simple(transfer: &Transfer) -> bool {
-    let owner = transfer.identity.owner;
-    transfer.operation.is_none()
-        && transfer.legs.iter().all(|leg| leg.change >= 0 || leg.wallet == owner)
+    transfer.plain().is_some_and(debits_only_its_owner)
+}
+
+#[inline(always)]
+fn debits_only_its_owner(transfer: PlainTransfer) -> bool {
+    transfer.legs.iter().all(|leg| leg.change >= 0 || leg.wallet == transfer.identity.owner)
 }

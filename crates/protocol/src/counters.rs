@@ -248,6 +248,8 @@ counters! {
     reads_blocked
     /// Wallets that left their slice at a leader, and were read singly.
     reads_unpacked
+    /// Transfers that left their section at a front, and became calls of their own.
+    calls_unpacked
     /// Reads made again at a higher timestamp, to include a commit or an opening.
     reads_moved_up
     /// Unblocked reads moved to below an open Prepare.

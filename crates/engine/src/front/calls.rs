@@ -9,7 +9,8 @@ use meridian_protocol::wire::{Answer, CallId, FrontRound, MovedUp, Query, ReadMo
 use meridian_time::{Monotonic, Timestamp};
 use smallvec::SmallVec;
 
-use super::slots::Numbered;
+use super::Admitted;
+use super::slots::{IdKind, Numbered};
 
 #[repr(align(64))]
 pub struct Call {
@@ -40,7 +41,7 @@ pub struct Call {
 const _: () = assert!(size_of::<Option<Call>>() <= 6 * 64);
 
 impl Numbered for Call {
-    const PLACE_BITS: u32 = 0;
+    const KIND: IdKind = IdKind::Call;
 
     #[inline(always)]
     fn id(&self) -> CallId {
@@ -93,6 +94,34 @@ impl Part {
 }
 
 impl Call {
+    #[inline(always)]
+    pub fn new(
+        id: CallId,
+        admitted: Admitted,
+        request: Request,
+        arrived: Monotonic,
+        since: Sequence,
+    ) -> Self {
+        let Admitted { ticket, token, deadline, seen, window } = admitted;
+        Self {
+            id,
+            ticket,
+            request,
+            arrived,
+            deadline,
+            seen,
+            window,
+            token,
+            since,
+            stamp: Timestamp::ZERO,
+            is_hasty: false,
+            has_moved_back: false,
+            is_unconfirmed: false,
+            highest: None,
+            stage: Stage::Stamping,
+        }
+    }
+
     /// Returns how many groups there are to ask.
     #[inline]
     pub fn begin_asking(&mut self, stamp: Timestamp, sharding: Sharding) -> usize {

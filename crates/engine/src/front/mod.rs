@@ -14,14 +14,15 @@ mod rounds;
 mod seen;
 mod slots;
 mod stale;
+mod transfers;
 mod witness;
 
 use std::collections::BTreeSet;
 
 use meridian_model::limits::{Limit, SMALL_READ_WALLETS};
 use meridian_model::{
-    CommitWait, Endpoint, Failure, Few, Found, GroupId, Invalid, OPEN_WALLETS_MAX, Overload,
-    READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, SettledBalance, Sharding, SmallRead,
+    CommitWait, Endpoint, Failure, Few, Found, GroupId, Invalid, OPEN_WALLETS_MAX, Outcome,
+    Overload, READ_WALLETS_MAX, ReadAt, Refusal, Reply, Request, SettledBalance, Sharding,
     SmallRequest, Verdict, WalletState,
 };
 use meridian_protocol::ports::{Effect, RequestTime, Safeguard, Ticket, TokenId};
@@ -35,10 +36,11 @@ use admission::{Admission, AdmissionDecision, leaders};
 use advance::Advance;
 use asking::{put_off, resend_if_due, send};
 use calls::{Call, Stage};
-use reads::{Reader, Reads, is_batch};
+use reads::Reads;
 use rounds::Rounds;
 use seen::{Ahead, Seen};
-use slots::{CALLS_MAX, Slots};
+use slots::{CALLS_MAX, IdKind, Slots};
+use transfers::Transfers;
 use witness::Witnesses;
 
 /// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
@@ -52,9 +54,22 @@ struct Arrival {
     seen: Timestamp,
 }
 
+/// Whose a request is that has been admitted, and on what terms.
+#[derive(Clone, Copy, Default)]
+pub struct Admitted {
+    ticket: Ticket,
+    token: TokenId,
+    deadline: Timestamp,
+    /// Its stamp must be above this.
+    seen: Timestamp,
+    /// The window that it has a place in, until its leaders have answered.
+    window: Option<GroupId>,
+}
+
 pub struct Front {
     calls: Slots<Call>,
     reads: Reads,
+    transfers: Transfers,
     rounds: Rounds,
     admission: Admission<Arrival>,
     seen: Seen,
@@ -72,6 +87,7 @@ impl Front {
         Self {
             calls: Slots::new(count),
             reads: Reads::new(count, lane.turn.config.topology.sharding.groups),
+            transfers: Transfers::new(count, lane.turn.config.topology.sharding.groups),
             rounds: Rounds::default(),
             admission: Admission::new(
                 lane.turn.profile,
@@ -93,15 +109,29 @@ impl Front {
 
     #[inline(always)]
     fn started(&self) -> usize {
-        self.calls.len() + self.reads.len()
+        self.calls.len() + self.reads.len() + self.transfers.at_gate()
     }
 
     /// Hints that this call is about to be answered.
     #[inline]
     pub fn prefetch(&self, id: CallId) {
-        if !is_batch(id) {
+        if IdKind::of(id) == IdKind::Call {
+            self.transfers.prefetch(id);
             self.calls.prefetch(id);
         }
+    }
+
+    /// The same for one that is most likely a row of a section.
+    #[inline]
+    pub fn prefetch_row(&self, id: CallId) {
+        self.transfers.prefetch(id);
+    }
+
+    /// Ends this turn's batches of reads and its sections, which then seek their stamps.
+    #[inline]
+    pub fn close_batches(&mut self, lane: &mut Lane) {
+        self.close_all_reads(lane);
+        self.close_sections(lane);
     }
 
     /// See [`Slots::reseed_ids`].
@@ -109,6 +139,7 @@ impl Front {
     pub fn reseed_call_ids(&mut self, counter: Monotonic) {
         self.calls.reseed_ids(counter);
         self.reads.reseed_ids(counter);
+        self.transfers.reseed_ids(counter);
     }
 
     pub fn topology_changed(&mut self, lane: &mut Lane) {
@@ -139,24 +170,45 @@ impl Front {
             && counter <= time.deadline
             && !lane.peers.links.lags.any_unbearable(now)
         {
-            let SmallRequest::Read(read) = request;
-            let groups = &mut [0; SMALL_READ_WALLETS];
-            let groups = groups_of(lane, read, groups);
+            let groups = &mut [0; _];
+            let groups = groups_of(lane, request, groups);
             let window = leaders::riskiest(lane, groups.iter().copied()).expect("it has a wallet");
             if let AdmissionDecision::Start =
                 self.admission.decide(now, window, token, counter - time.sent, self.started())
             {
                 self.admission.start(now, window, token);
                 let deadline = own.latest + (time.deadline - counter);
-                return self.add_read(
-                    lane,
-                    Reader { ticket, token, deadline, seen, window: Some(window) },
-                    read,
-                    groups,
-                );
+                let admitted = Admitted { ticket, token, deadline, seen, window: Some(window) };
+                return self.add_small(lane, admitted, request, groups);
             }
         }
         self.accept(lane, ticket, request.into(), time);
+    }
+
+    /// `groups` are those of its wallets.
+    #[inline(always)]
+    fn add_small(
+        &mut self,
+        lane: &mut Lane,
+        admitted: Admitted,
+        request: SmallRequest,
+        groups: &[GroupId],
+    ) {
+        match request {
+            SmallRequest::Read(read) => self.add_read(lane, admitted, read, groups),
+            SmallRequest::Transfer(transfer) => {
+                let owners =
+                    transfer.legs.iter().position(|leg| leg.wallet == transfer.identity.owner);
+                let owner = groups[owners.expect("its owner has a leg")];
+                let is_hasty = lane.order.may_hasten_plain(
+                    &lane.turn,
+                    &lane.peers,
+                    transfer,
+                    (owner, groups.iter().copied()),
+                );
+                self.add_transfer(lane, admitted, transfer, owner, is_hasty)
+            }
+        }
     }
 
     #[inline(never)]
@@ -240,34 +292,21 @@ impl Front {
             Ok(own) => own,
         };
         self.admission.start(lane.turn.now, window, token);
-        if let Some(SmallRequest::Read(read)) = SmallRequest::of(&request) {
-            let (reader, groups) =
-                (Reader { ticket, token, deadline, seen, window: Some(window) }, &mut [0; _]);
-            let groups = groups_of(lane, read, groups);
-            return self.add_read(lane, reader, read, groups);
+        let admitted = Admitted { ticket, token, deadline, seen, window: Some(window) };
+        if let Some(small) = SmallRequest::of(&request) {
+            let groups = &mut [0; _];
+            let groups = groups_of(lane, small, groups);
+            return self.add_small(lane, admitted, small, groups);
         }
         let past = read_at(&request).filter(|&at| at < lane.order.proved_past(&lane.turn));
-        let (arrived, stamp, stage) = (lane.turn.now, Timestamp::ZERO, Stage::Stamping);
-        let is_hasty = self.may_hasten(lane, &request);
+        let is_hasty = may_hasten(lane, &request);
         let is_unconfirmed = request.is_strong_read() && lane.turn.keeps(Safeguard::ReadRound);
         let is_ordered_by_clocks = request.is_ordered_by_clocks();
-        let since = lane.peers.links.next_sequence();
+        let (arrived, since) = (lane.turn.now, lane.peers.links.next_sequence());
         let call = |id| Call {
-            id,
-            ticket,
-            request,
-            arrived,
-            deadline,
-            seen,
-            window: Some(window),
-            token,
-            since,
-            stamp,
             is_hasty,
-            has_moved_back: false,
             is_unconfirmed,
-            highest: None,
-            stage,
+            ..Call::new(id, admitted, request, arrived, since)
         };
         let id = self.calls.insert(arrived + lane.peers.links.patience(), call);
         lane.turn.counters.hasty += u64::from(is_hasty);
@@ -295,25 +334,13 @@ impl Front {
     /// When a call or a batch arrived, and whether only its stamp orders it. None if it has ended.
     #[inline]
     fn find(&mut self, id: CallId) -> Option<(Monotonic, bool)> {
-        match is_batch(id) {
-            true => self.reads.get(id),
-            false => self.calls.get(id).map(|it| (it.arrived, it.request.is_ordered_by_clocks())),
+        match IdKind::of(id) {
+            IdKind::Call => {
+                self.calls.get(id).map(|it| (it.arrived, it.request.is_ordered_by_clocks()))
+            }
+            IdKind::Reads => self.reads.get(id),
+            IdKind::Section => self.transfers.arrived(id).map(|it| (it, true)),
         }
-    }
-
-    fn may_hasten(&self, lane: &Lane, request: &Request) -> bool {
-        let Request::Transfer(transfer) = request else { return false };
-        let owner = lane.turn.config.topology.sharding.group_of(transfer.identity.owner);
-        lane.order.may_hasten(&lane.turn)
-            && lane.order.needs_second_clock(&lane.turn)
-            && lane.peers.routes.leader(owner).is_some_and(|leader| {
-                let (turn, peers) = (&lane.turn, &lane.peers);
-                if leader.node == turn.config.me.node {
-                    lane.order.second_clock_for(turn, peers, transfer).is_some()
-                } else {
-                    lane.order.may_pair_with(turn, peers, leader.node, transfer)
-                }
-            })
     }
 
     pub fn witnessed(
@@ -358,8 +385,10 @@ impl Front {
     }
 
     fn stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
-        if is_batch(id) {
-            return self.stamp_reads(lane, id, stamp);
+        match IdKind::of(id) {
+            IdKind::Call => {}
+            IdKind::Reads => return self.stamp_reads(lane, id, stamp),
+            IdKind::Section => return self.stamp_section(lane, id, stamp),
         }
         let Some(call) = self.calls.get(id) else { return };
         if matches!(call.stage, Stage::Stamping)
@@ -438,8 +467,10 @@ impl Front {
         after: Timestamp,
         answer: Answer,
     ) {
-        if is_batch(id) {
+        if IdKind::of(id) == IdKind::Reads {
             return self.slice_answered(lane, (from, group), id, after, &answer);
+        } else if self.answer_packed(lane, from, (group, id), after, &answer) {
+            return;
         }
         let Some(call) = self.calls.get(id) else { return };
         if !call.could_get(group, after, &answer) {
@@ -593,8 +624,10 @@ impl Front {
     }
 
     fn leave(&mut self, lane: &mut Lane, id: CallId, now: Interval) {
-        if is_batch(id) {
-            return self.let_reads_out(lane, id, now.earliest);
+        match IdKind::of(id) {
+            IdKind::Call => {}
+            IdKind::Reads => return self.let_reads_out(lane, id, now.earliest),
+            IdKind::Section => return self.let_outcomes_out(lane, id, now.earliest),
         }
         let Some(call) = self.calls.get(id) else { return };
         let Stage::Leaving { reply: answer, since } = &mut call.stage else {
@@ -615,12 +648,12 @@ impl Front {
     #[inline(always)]
     fn send_off(&mut self, lane: &mut Lane, id: CallId, answer: Reply, frontier: Timestamp) {
         let (ticket, arrived) = self.finish(id);
-        if let Reply::Transfer(outcome) = &answer {
-            let waited = outcome.timestamp < frontier || !lane.turn.keeps(Safeguard::CommitWait);
-            assert!(waited, "P2: {outcome:?} left during commit-wait");
-            lane.turn.counters.transfer_nanos += (lane.turn.now - arrived).as_nanos() as u64;
+        match answer {
+            Reply::Transfer(outcome) => {
+                reply_with_outcome(lane, ticket, outcome, arrived, frontier)
+            }
+            answer => reply(lane, ticket, answer),
         }
-        reply(lane, ticket, answer);
     }
 
     /// Returns its ticket, and when it arrived.
@@ -653,9 +686,10 @@ impl Front {
         self.admission.count_new_leaders(lane.turn.now, new_leaders);
         self.admission
             .sweep(lane.turn.now, |arrival, refusal| refuse(lane, arrival.ticket, refusal));
-        let (mut failed, mut moved, mut resent) = (vec![], vec![], 0);
+        let (mut failed, mut moved) = (vec![], vec![]);
         let concerns_all = is_rerouted || self.has_more_to_resend || lane.order.clock.is_err();
         let time = if concerns_all { Monotonic::MAX } else { lane.turn.now };
+        let (mut resent, has_section_ended) = self.sweep_sections(lane, time, RESENDS_PER_SWEEP);
         for call in self.calls.due_by(time, lane.turn.now + lane.turn.profile.between_looks) {
             if let Some(failure) = overdue(lane, Life::of(call)) {
                 failed.push((call.id, failure));
@@ -678,10 +712,13 @@ impl Front {
         for &(id, ref failure) in &failed {
             self.fail(lane, id, failure.clone());
         }
-        if !failed.is_empty() || has_read_failed {
-            let Self { calls, reads, .. } = self;
-            let mut is_kept =
-                |id| if is_batch(id) { reads.get(id).is_some() } else { calls.get(id).is_some() };
+        if !failed.is_empty() || has_read_failed || has_section_ended {
+            let Self { calls, reads, transfers, .. } = self;
+            let mut is_kept = |id| match IdKind::of(id) {
+                IdKind::Call => calls.get(id).is_some(),
+                IdKind::Reads => reads.get(id).is_some(),
+                IdKind::Section => transfers.arrived(id).is_some(),
+            };
             self.witnesses.retain(&mut is_kept);
             lane.order.gate.retain(is_kept);
         }
@@ -733,12 +770,27 @@ fn read_at(request: &Request) -> Option<Timestamp> {
 #[inline(always)]
 fn groups_of<'a>(
     lane: &Lane,
-    read: SmallRead,
-    room: &'a mut [GroupId; SMALL_READ_WALLETS],
+    request: SmallRequest,
+    room: &'a mut [GroupId; SmallRequest::WALLETS_MAX],
 ) -> &'a [GroupId] {
-    let (sharding, groups) = (lane.turn.config.topology.sharding, &mut room[..read.wallets.len()]);
-    groups.iter_mut().zip(read.wallets).for_each(|(group, &it)| *group = sharding.group_of(it));
-    groups
+    let (sharding, mut count) = (lane.turn.config.topology.sharding, 0);
+    request.for_each_wallet(|wallet| {
+        room[count] = sharding.group_of(wallet);
+        count += 1;
+    });
+    &room[..count]
+}
+
+fn may_hasten(lane: &Lane, request: &Request) -> bool {
+    let Request::Transfer(transfer) = request else { return false };
+    let sharding = lane.turn.config.topology.sharding;
+    let groups = (
+        sharding.group_of(transfer.identity.owner),
+        transfer.legs.iter().map(|it| sharding.group_of(it.wallet)),
+    );
+    transfer
+        .plain()
+        .is_some_and(|it| lane.order.may_hasten_plain(&lane.turn, &lane.peers, it, groups))
 }
 
 /// Why a request may not take its first stamp.
@@ -806,6 +858,21 @@ fn wait_ends(lane: &Lane, after: Timestamp) -> Timestamp {
 fn to_gate(lane: &mut Lane, call: &mut Call, after: Timestamp, reply: Option<Reply>) {
     call.stage = Stage::Leaving { reply, since: lane.turn.now };
     lane.order.gate.enqueue(wait_ends(lane, after), call.since, call.id);
+}
+
+/// Both clocks have reached `frontier` since its request arrived.
+#[inline(always)]
+fn reply_with_outcome(
+    lane: &mut Lane,
+    ticket: Ticket,
+    outcome: Outcome,
+    arrived: Monotonic,
+    frontier: Timestamp,
+) {
+    let waited = outcome.timestamp < frontier || !lane.turn.keeps(Safeguard::CommitWait);
+    assert!(waited, "P2: {outcome:?} left during commit-wait");
+    lane.turn.counters.transfer_nanos += (lane.turn.now - arrived).as_nanos() as u64;
+    reply(lane, ticket, Reply::Transfer(outcome));
 }
 
 fn refuse(lane: &mut Lane, ticket: Ticket, refusal: Refusal) {

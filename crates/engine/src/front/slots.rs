@@ -1,4 +1,4 @@
-//! Where a lane keeps its calls, or its batches of reads, and how it names them.
+//! Where a lane keeps its calls, its batches of reads or its sections, and how it names them.
 
 use meridian_model::{fill_vacant, prefetch_whole};
 use meridian_protocol::wire::CallId;
@@ -10,18 +10,31 @@ use super::calls::Call;
 /// A call's id is its slot and, above that, a count, so that a late answer finds no new call.
 const SLOT_BITS: u32 = 17;
 pub const CALLS_MAX: usize = 1 << SLOT_BITS;
-/// Set in the id of a batch, which has room for a place below its slot.
-const HAS_PLACES: CallId = 1 << 63;
+/// The top bits say what it names.
+const KIND_SHIFT: u32 = 62;
+/// For `look_at`: the slot is taken, and has no call yet.
+const RESERVED: Monotonic = Monotonic::from_nanos(i64::MAX - 1);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum IdKind {
+    Call,
+    Reads,
+    Section,
+}
+
+impl IdKind {
+    #[inline(always)]
+    pub fn of(id: CallId) -> Self {
+        [Self::Call, Self::Reads, Self::Section, Self::Section][(id >> KIND_SHIFT) as usize]
+    }
+}
 
 pub trait Numbered {
-    const PLACE_BITS: u32;
+    const KIND: IdKind;
+    /// So many bits below the slot are zero.
+    const PLACE_BITS: u32 = 0;
 
     fn id(&self) -> CallId;
-
-    #[inline(always)]
-    fn is_kind_of(id: CallId) -> bool {
-        (id & HAS_PLACES != 0) == (Self::PLACE_BITS > 0)
-    }
 }
 
 pub struct Slots<T> {
@@ -61,22 +74,47 @@ impl<T: Numbered> Slots<T> {
         self.slots.len() - self.free.len()
     }
 
+    /// How many it has, free or not.
+    pub fn slots(&self) -> usize {
+        self.slots.len()
+    }
+
     #[inline(always)]
     pub fn insert(&mut self, look_at: Monotonic, call: impl FnOnce(CallId) -> T) -> CallId {
-        let slot = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            self.look_at.push(look_at);
-            self.slots.len() as u32 - 1
-        });
+        let id = self.reserve();
         if let [.., soon, _, _] = self.free[..] {
             prefetch_whole(&self.slots[soon as usize]);
         }
-        self.look_at[slot as usize] = look_at;
-        self.first_look_at = self.first_look_at.min(look_at);
-        self.peak = self.peak.max(self.len());
-        let id = self.next_id(slot as usize);
-        fill_vacant(&mut self.slots[slot as usize], call(id));
+        self.fill(id, look_at, || call(id));
         id
+    }
+
+    /// Takes a slot, which is then to be [filled](Self::fill) or [released](Self::release).
+    #[inline(always)]
+    pub fn reserve(&mut self) -> CallId {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.look_at.push(RESERVED);
+            self.slots.len() as u32 - 1
+        });
+        self.look_at[slot as usize] = RESERVED;
+        self.peak = self.peak.max(self.len());
+        self.next_id(slot as usize)
+    }
+
+    #[inline(always)]
+    pub fn fill(&mut self, id: CallId, look_at: Monotonic, call: impl FnOnce() -> T) -> &mut T {
+        let slot = Self::slot_of(id);
+        self.look_at[slot] = look_at;
+        self.first_look_at = self.first_look_at.min(look_at);
+        fill_vacant(&mut self.slots[slot], call());
+        self.slots[slot].as_mut().expect("it was just filled")
+    }
+
+    #[inline(always)]
+    pub fn release(&mut self, id: CallId) {
+        self.look_at[Self::slot_of(id)] = Monotonic::MAX;
+        self.free.push(Self::slot_of(id) as u32);
     }
 
     #[inline]
@@ -102,14 +140,12 @@ impl<T: Numbered> Slots<T> {
     #[inline(always)]
     fn vacate(&mut self, id: CallId) -> &mut Option<T> {
         assert!(self.get(id).is_some(), "a call ends once");
-        let slot = Self::slot_of(id);
-        self.look_at[slot] = Monotonic::MAX;
-        self.free.push(slot as u32);
-        &mut self.slots[slot]
+        self.release(id);
+        &mut self.slots[Self::slot_of(id)]
     }
 
     #[inline(always)]
-    fn slot_of(id: CallId) -> usize {
+    pub fn slot_of(id: CallId) -> usize {
         (id >> T::PLACE_BITS) as usize % CALLS_MAX
     }
 
@@ -117,7 +153,7 @@ impl<T: Numbered> Slots<T> {
     fn next_id(&mut self, slot: usize) -> CallId {
         self.count = self.count.wrapping_add(1);
         let id = (self.count << SLOT_BITS | slot as u64) << T::PLACE_BITS;
-        if T::PLACE_BITS > 0 { id | HAS_PLACES } else { id & !HAS_PLACES }
+        id & ((1 << KIND_SHIFT) - 1) | (T::KIND as u64) << KIND_SHIFT
     }
 
     /// From now on every sweep looks at it.
@@ -146,7 +182,8 @@ impl<T: Numbered> Slots<T> {
         // A busy lane may have no calls between two batches.
         self.peak = self.len().max(self.peak / 2);
         if self.slots.len() > 1_024 && self.peak < self.slots.len() / 8 {
-            let used = self.slots.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+            let used =
+                self.look_at.iter().rposition(|&it| it < Monotonic::MAX).map_or(0, |last| last + 1);
             self.slots.truncate(used);
             self.look_at.truncate(used);
             self.free.retain(|&slot| (slot as usize) < used);

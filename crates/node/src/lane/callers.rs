@@ -30,7 +30,7 @@ pub struct Submission {
     caller: Caller,
     pub(super) token: TokenId,
     /// It has these or the others.
-    small: SmallRequests,
+    pub(super) small: SmallRequests,
     pub(super) requests: Vec<Request>,
     /// The work it is, in units of an ordinary transfer.
     pub weight: usize,

@@ -201,7 +201,9 @@ impl Lanes {
             if submission.expects_company {
                 self.crew.gauge.count_requests(weight);
             }
-            if submission.requests.iter().any(|it| matches!(it, Request::Transfer(_))) {
+            if submission.small.has_transfers()
+                || submission.requests.iter().any(|it| matches!(it, Request::Transfer(_)))
+            {
                 self.payments.add(submission.requests(), submission.arrived);
             }
         }

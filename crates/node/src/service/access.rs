@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use arc_swap::ArcSwap;
 use meridian_api::status_of;
 use meridian_cluster::{Change, ClusterFile, Grant, Role, TokenHash, Wallets, epoch_of, hash_of};
-use meridian_model::{Identity, Invalid, Kind, Refusal, Request, Transfer};
+use meridian_model::{Identity, Invalid, Kind, PlainTransfer, Refusal, Request, Transfer};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tonic::Status;
@@ -157,6 +157,9 @@ impl Permit {
             | Request::Balances { .. }
             | Request::Scan { .. } => return Ok(()),
         };
+        if let Some(plain) = transfer.plain() {
+            return self.check_plain(plain);
+        }
         let is_permitted = match transfer.kind() {
             Some(Kind::Amend { .. }) => self.role.includes(Role::Registrar),
             _ if transfer.overrides_terms() => self.is_privileged,
@@ -165,11 +168,23 @@ impl Permit {
         if !is_permitted {
             return Err(Invalid::NotPermitted);
         }
-        self.scope.as_ref().map_or(Ok(()), |scope| scope.check(transfer))?;
+        self.scope.as_ref().map_or(Ok(()), |scope| {
+            scope.check(transfer.identity.owner, transfer.authorising_wallets())
+        })?;
         if transfer.overrides_terms() {
             self.log_override(transfer);
         }
         Ok(())
+    }
+
+    /// The same for a plain transfer.
+    #[inline(always)]
+    pub fn check_plain(&self, transfer: PlainTransfer) -> Result<(), Invalid> {
+        if !self.role.includes(Role::Payer) {
+            return Err(Invalid::NotPermitted);
+        }
+        let debits = transfer.legs.iter().filter(|leg| leg.change < 0).map(|leg| leg.wallet);
+        self.scope.as_ref().map_or(Ok(()), |scope| scope.check(transfer.identity.owner, debits))
     }
 
     #[cold]

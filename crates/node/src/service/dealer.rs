@@ -50,7 +50,8 @@ pub struct Deal<'a> {
     pub caller: &'a Caller,
     pub outlet: &'a Outlet,
     pub wide: &'a mut Option<Box<WideReads>>,
-    pub items: usize,
+    /// How many are transfers, reads and operations.
+    pub counts: [usize; 3],
     /// How long the newest of them lay in sockets.
     pub transit: Span,
     /// If set, it is the answer to every valid one.
@@ -98,7 +99,13 @@ impl<L: Fn(Option<WalletId>) -> usize, K: FnMut(&Request) -> Option<Metered>> It
 {
     #[inline(always)]
     fn small(&mut self, tag: u64, request: SmallRequest, conditions: Conditions) {
-        if !self.takes_small {
+        let is_permitted = match request {
+            SmallRequest::Read(_) => true,
+            SmallRequest::Transfer(transfer) => {
+                self.deal.caller.permit.check_plain(transfer).is_ok()
+            }
+        };
+        if !self.takes_small || !is_permitted {
             return self.other(tag, Ok(request.into()), conditions);
         }
         let (lane, conditions) =
@@ -136,7 +143,8 @@ impl<L: Fn(Option<WalletId>) -> usize, K: FnMut(&Request) -> Option<Metered>> It
             (Some(kind), _) => Sort::Limited(kind),
         };
         let (lane, conditions) = ((self.lane_for)(request.first_wallet()), self.aged(conditions));
-        let (at, share) = (sort.number() * self.small.len() + lane, self.share());
+        let (at, share) =
+            (sort.number() * self.small.len() + lane, self.share(self.deal.counts[2]));
         if at >= self.piles.len() {
             self.piles.resize_with(at + 1, Pile::default);
         }
@@ -163,15 +171,15 @@ impl<L, K> Dealer<'_, L, K> {
     }
 
     /// A little more than one lane's.
-    fn share(&self) -> usize {
-        (self.deal.items / self.small.len() * 5 / 4 + 4).min(SUBMISSION_WEIGHT)
+    fn share(&self, count: usize) -> usize {
+        (count / self.small.len() * 5 / 4 + count.min(4)).min(SUBMISSION_WEIGHT)
     }
 
     #[inline(never)]
     fn begin_small(&mut self, lane: usize) {
-        let share = self.share();
-        self.small[lane].tags.reserve_exact(share);
-        self.small[lane].requests.reserve(share);
+        let [transfers, reads, _] = self.deal.counts.map(|it| self.share(it));
+        self.small[lane].tags.reserve_exact(transfers + reads);
+        self.small[lane].requests.reserve((transfers, reads));
     }
 
     #[inline(never)]

@@ -174,7 +174,11 @@ impl Exchange {
 
     /// Batches that came together are dealt together, so that a lane gets few and full submissions.
     fn deal(&mut self, batches: Vec<pb::Batch>) {
-        let items: usize = batches.iter().map(pb::Batch::items).sum();
+        let add = |[transfers, reads, operations]: [usize; 3], it: &pb::Batch| {
+            [transfers + it.counts().0, reads + it.counts().1, operations + it.operations.len()]
+        };
+        let counts = batches.iter().fold([0; 3], add);
+        let items: usize = counts.iter().sum();
         // That of the newest. What the others are older comes off their time left.
         let sent_micros = batches.iter().map(|batch| batch.sent_micros).max().unwrap_or(0);
         let transit = self.transit.of(sent_micros, Monotonic::ZERO + self.opened.elapsed().into());
@@ -182,7 +186,7 @@ impl Exchange {
         let Self { caller, replies, wide, .. } = self;
         let (lanes, full) = (&*caller.meters.lanes, self.unanswered >= UNANSWERED_ITEMS);
         let (outlet, refusal) = (&replies.outlet, full.then_some(FULL).or(shut_out));
-        let mut dealer = Deal { caller, outlet, wide, items, transit, refusal }.dealer();
+        let mut dealer = Deal { caller, outlet, wide, counts, transit, refusal }.dealer();
         for batch in batches {
             let older =
                 if batch.sent_micros == 0 { 0 } else { (sent_micros - batch.sent_micros) / 1_000 };

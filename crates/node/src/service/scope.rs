@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use meridian_cluster::Wallets;
-use meridian_model::{Invalid, Transfer, WalletId};
+use meridian_model::{Invalid, WalletId};
 
 pub struct Scope {
     pub debits: WalletSet,
@@ -13,10 +13,14 @@ pub struct Scope {
 
 impl Scope {
     #[inline]
-    pub fn check(&self, transfer: &Transfer) -> Result<(), Invalid> {
-        let debit = transfer.authorising_wallets().find(|&wallet| !self.debits.contains(wallet));
+    pub fn check(
+        &self,
+        owner: WalletId,
+        mut debits: impl Iterator<Item = WalletId>,
+    ) -> Result<(), Invalid> {
+        let debit = debits.find(|&wallet| !self.debits.contains(wallet));
         let is_foreign = |&it: &_| !self.owners.contains(it);
-        let denied = debit.or(Some(transfer.identity.owner).filter(is_foreign));
+        let denied = debit.or(Some(owner).filter(is_foreign));
         denied.map_or(Ok(()), |wallet| Err(Invalid::DebitDenied { wallet }))
     }
 }

@@ -1,12 +1,12 @@
 //! Small reads that share one timestamp, and the distinct wallets that they need of each group.
 
 use meridian_model::{Few, GroupId, WalletId};
-use meridian_protocol::ports::{Ticket, TokenId};
 use meridian_protocol::wire::{CallId, ReadMode, Sequence, Slice};
 use meridian_time::{Monotonic, Timestamp};
 
+use crate::front::Admitted;
 use crate::front::calls::Part;
-use crate::front::slots::Numbered;
+use crate::front::slots::{IdKind, Numbered};
 
 /// A wallet that comes up again within about so many others is asked for only once.
 const RECENT: usize = 256;
@@ -30,19 +30,8 @@ pub enum Stage {
     Asking,
 }
 
-/// Whose a read is, and on what terms.
-#[derive(Clone, Copy)]
-pub struct Reader {
-    pub ticket: Ticket,
-    pub token: TokenId,
-    pub deadline: Timestamp,
-    pub seen: Timestamp,
-    /// The window that it has a place in, until its leaders have answered.
-    pub window: Option<GroupId>,
-}
-
 pub struct Read {
-    pub reader: Reader,
+    pub admitted: Admitted,
     first_use: u16,
     uses: u8,
     /// How many of those have no answer. It is zero too once the read has failed, left or gone to the gate.
@@ -115,6 +104,7 @@ pub struct Batch {
 }
 
 impl Numbered for Box<Batch> {
+    const KIND: IdKind = IdKind::Reads;
     const PLACE_BITS: u32 = Slice::PLACE_BITS;
 
     #[inline(always)]
@@ -155,7 +145,7 @@ impl Batch {
     pub fn add(
         &mut self,
         hints: &mut Hints,
-        reader: Reader,
+        admitted: Admitted,
         wallets: impl Iterator<Item = (WalletId, GroupId, Known)>,
     ) {
         let (read, first_use, mut missing) = (self.reads.len() as u16, self.uses.len(), 0);
@@ -175,9 +165,9 @@ impl Batch {
             self.uses.push(Use { place: *hint, read, previous });
         }
         let uses = (self.uses.len() - first_use) as u8;
-        self.reads.push(Read { reader, first_use: first_use as u16, uses, missing });
+        self.reads.push(Read { admitted, first_use: first_use as u16, uses, missing });
         (self.deadline, self.seen) =
-            (self.deadline.max(reader.deadline), self.seen.max(reader.seen));
+            (self.deadline.max(admitted.deadline), self.seen.max(admitted.seen));
         self.unfinished += 1;
     }
 

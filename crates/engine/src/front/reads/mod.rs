@@ -15,10 +15,9 @@ use meridian_protocol::wire::{Answer, CallId, LedgerMessage, Query, ReadMode, Sl
 use meridian_time::{Monotonic, Timestamp};
 
 use super::asking::{is_unanswered_for_too_long, put_off};
-use super::slots::{Numbered, Slots};
-use super::{Front, Life, overdue, reply, wait_ends};
+use super::slots::Slots;
+use super::{Admitted, Front, Life, overdue, reply, wait_ends};
 use crate::lane::Lane;
-pub use batch::Reader;
 use batch::{Batch, Hints, Kind, Known, Leaving, Stage};
 
 /// So many batches that have ended are kept for their memory.
@@ -36,12 +35,6 @@ pub struct Reads {
     questions: Vec<Slice>,
     answered: Vec<u16>,
     moved: Vec<(Timestamp, u16)>,
-}
-
-/// Whether it names a batch of reads, or a place in one.
-#[inline(always)]
-pub fn is_batch(id: CallId) -> bool {
-    <Box<Batch>>::is_kind_of(id)
 }
 
 impl Reads {
@@ -96,7 +89,7 @@ impl Front {
     pub(super) fn add_read(
         &mut self,
         lane: &mut Lane,
-        reader: Reader,
+        admitted: Admitted,
         read: SmallRead,
         groups: &[GroupId],
     ) {
@@ -107,7 +100,7 @@ impl Front {
         let Reads { open, hints, len, .. } = &mut self.reads;
         let wallets =
             read.wallets.iter().zip(groups).map(|(&it, &group)| (it, group, Known::NOTHING));
-        open[which].as_mut().expect("it was just opened").add(hints, reader, wallets);
+        open[which].as_mut().expect("it was just opened").add(hints, admitted, wallets);
         *len += 1;
     }
 
@@ -123,7 +116,7 @@ impl Front {
 
     /// Due before the turn ends, since a reading counts only for the reads that came before it.
     #[inline]
-    pub fn close_all_reads(&mut self, lane: &mut Lane) {
+    pub(super) fn close_all_reads(&mut self, lane: &mut Lane) {
         (0..2).for_each(|which| self.close_reads(lane, which));
     }
 
@@ -145,8 +138,8 @@ impl Front {
                 |(it, read)| {
                     let refusal = super::refusal_of_stamp(
                         &self.revoked,
-                        it.reader.token,
-                        it.reader.seen,
+                        it.admitted.token,
+                        it.admitted.seen,
                         stamp,
                     );
                     Some((read, refusal?))
@@ -269,11 +262,11 @@ impl Front {
             let (at, until) = batch
                 .wallets_of(read)
                 .fold(all, |(at, until), it| (at.max(it.known.from), until.min(it.known.until)));
-            let reader = &mut batch.reads[usize::from(read)].reader;
-            reader
+            let admitted = &mut batch.reads[usize::from(read)].admitted;
+            admitted
                 .window
                 .take()
-                .inspect(|&it| self.admission.finish(lane.turn.now, it, reader.token));
+                .inspect(|&it| self.admission.finish(lane.turn.now, it, admitted.token));
             if at > until {
                 self.reads.moved.push((at, read));
             } else if at == batch.stamp && waited || wait_ends(lane, at) < frontier {
@@ -293,8 +286,11 @@ impl Front {
     #[cold]
     fn settle_read(&mut self, lane: &mut Lane, id: CallId, leaving: Leaving) {
         let Some(batch) = self.reads.batches.get(id) else { return };
-        let reader = &mut batch.reads[usize::from(leaving.read)].reader;
-        reader.window.take().inspect(|&it| self.admission.finish(lane.turn.now, it, reader.token));
+        let admitted = &mut batch.reads[usize::from(leaving.read)].admitted;
+        admitted
+            .window
+            .take()
+            .inspect(|&it| self.admission.finish(lane.turn.now, it, admitted.token));
         to_gate(lane, batch, leaving);
     }
 
@@ -314,7 +310,7 @@ impl Front {
                     let known = if at <= it.known.until { it.known } else { Known::NOTHING };
                     (it.wallet, sharding.group_of(it.wallet), known)
                 });
-                new.add(&mut self.reads.hints, old.reads[usize::from(read)].reader, wallets);
+                new.add(&mut self.reads.hints, old.reads[usize::from(read)].admitted, wallets);
             }
             old.unfinished -= alike.len();
             // Two places of one wallet can have been answered differently, and the new batch may join them.
@@ -369,7 +365,7 @@ impl Front {
             let asking = batch.reads.iter().zip(0..).filter(|it| it.0.missing > 0).map(|it| it.1);
             for read in asking.chain(batch.leaving.iter().map(|it| it.read)) {
                 let (arrived, deadline) =
-                    (batch.arrived, batch.reads[usize::from(read)].reader.deadline);
+                    (batch.arrived, batch.reads[usize::from(read)].admitted.deadline);
                 let life = Life {
                     arrived,
                     deadline,
@@ -410,8 +406,8 @@ impl Front {
         batch.leaving.retain(|it| it.read != read);
         let read = &mut batch.reads[usize::from(read)];
         read.missing = 0;
-        read.reader.window.take().inspect(|&it| self.admission.abandon(it, read.reader.token));
-        reply(lane, read.reader.ticket, Reply::Failed(failure));
+        read.admitted.window.take().inspect(|&it| self.admission.abandon(it, read.admitted.token));
+        reply(lane, read.admitted.ticket, Reply::Failed(failure));
         batch.unfinished -= 1;
         self.reads.len -= 1;
         self.reads.drop_if_finished(id);
@@ -437,6 +433,6 @@ fn send_off(lane: &mut Lane, batch: &mut Batch, Leaving { read, at, unknown }: L
             Invalid::UnknownWallet { wallet: batch.places[usize::from(place)].wallet }.into(),
         ),
     };
-    reply(lane, batch.reads[usize::from(read)].reader.ticket, answer);
+    reply(lane, batch.reads[usize::from(read)].admitted.ticket, answer);
     batch.unfinished -= 1;
 }
