@@ -429,7 +429,12 @@ impl Front {
             }
         }
         for &id in ended.iter().chain(&unpacked) {
-            self.unpack_section(lane, id);
+            let is_stamping =
+                self.transfers.sections.get(id).is_some_and(|it| it.stamp().is_none());
+            // Only some may have expired, and the others lose their section's place in the line.
+            for call in self.unpack_section(lane, id).into_iter().filter(|_| is_stamping) {
+                self.witnesses.enqueue_transfer(lane, call);
+            }
             self.transfers.drop_if_finished(id);
         }
         self.transfers.sections.tidy();

@@ -193,3 +193,38 @@ fn known_bug_a_new_leaders_feed_waits_for_a_stopped_payees_group() {
     let page = scan_now(&mut story, Scan::Feed { after });
     assert!(matches!(page, Reply::Page(_)), "the healthy group's feed waits");
 }
+
+/// They are asked at one moment, and so share a slice. It goes on waiting for the merchant after it has split.
+#[test]
+fn a_blocked_wallet_and_a_stopped_group_hold_up_no_other_read_of_their_batch() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([payer], [merchant, other]) = (story.open(0, [100]), story.open(1, [50, 3]));
+    let [far] = story.open(2, [4]);
+    assert_eq!(story.balances(&[other, far]), [3, 4]);
+    let [leader, followers @ ..] = story.nodes(0);
+    story.stop(&followers);
+    story.send(&[(payer, -7), (merchant, 7)]);
+    story.wait(MOMENT * 20)?;
+    story.stop(&[leader]);
+
+    let asked = [[merchant, other], [other, far], [far, payer], [far, far], [other, merchant]];
+    let reads = asked.map(|wallets| {
+        story.ask(1, Request::Balances { wallets: Few::from_iter(wallets), at: ReadAt::Strong })
+    });
+    let balances = |story: &Story| {
+        reads.map(|read| match story.world.calls()[read].reply()? {
+            Reply::Balances { balances, .. } => Some([balances[0], balances[1]]),
+            other => panic!("{other:?}"),
+        })
+    };
+    story.wait(Span::from_millis(100))?;
+    assert_eq!(balances(&story), [None, Some([3, 4]), None, Some([4, 4]), None]);
+    story.wait(Span::from_millis(300))?;
+    story.start_all(&[]);
+    story.wait(SECOND * 4)?;
+    let [Some([paid, 3]), _, Some([4, left]), _, Some([3, again])] = balances(&story) else {
+        panic!("{:?}", balances(&story))
+    };
+    assert_eq!((paid + left, again), (150, paid));
+    Ok(())
+}
