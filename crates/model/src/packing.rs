@@ -203,6 +203,16 @@ impl<'a> Unpacker<'a> {
         Some(Transfer { identity, legs, currency, reference, operation })
     }
 
+    /// For what [`put_content`] wrote, whose legs take so many bytes: the currency that it names, if any.
+    /// None unless the rest is what a plain transfer may have.
+    #[inline(always)]
+    pub fn plain_currency(mut self, legs_end: usize) -> Option<Option<Currency>> {
+        let mut rest = Unpacker(self.0.get(legs_end..)?);
+        let currency = if self.unsigned()? & 1 == 1 { Some(Currency(rest.array()?)) } else { None };
+        let is_text = |bytes: &[u8]| bytes.is_ascii() || str::from_utf8(bytes).is_ok();
+        (rest.0.len() <= crate::REFERENCE_BYTES_MAX && is_text(rest.0)).then_some(currency)
+    }
+
     /// The plan, if there is one, in what [`put_content`] or [`put_plan`] wrote.
     pub fn plan(mut self) -> Option<Plan> {
         let shape = self.unsigned().filter(|shape| shape & 1 == 0)?;

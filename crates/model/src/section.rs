@@ -187,7 +187,13 @@ impl Section {
         self.xor() == 0
     }
 
-    /// For tests of that: one in the first row's id.
+    /// Frees its memory. Its rows then mean nothing.
+    #[inline]
+    pub fn discard(&mut self) {
+        self.bytes = vec![];
+    }
+
+    /// For tests of [`Self::is_intact`]: one in the first row's id.
     pub fn flip_bit(&mut self) {
         self.bytes[self.ids as usize] ^= 32;
     }

@@ -46,7 +46,7 @@ impl TimeOrder {
             && debits_only_its_owner(transfer)
             && match leader.node == turn.config.me.node {
                 true => near_participant(turn, peers, owner, groups).is_some(),
-                false => self.is_paired_with(turn, peers, leader.node),
+                false => self.may_pair(turn, peers, leader.node),
             }
     }
 
@@ -103,12 +103,19 @@ impl TimeOrder {
         node: NodeId,
         transfer: &Transfer,
     ) -> bool {
-        self.is_paired_with(turn, peers, node) && is_simple(transfer)
+        self.may_pair(turn, peers, node) && is_simple(transfer)
     }
 
-    #[inline(always)]
-    fn is_paired_with(&self, turn: &Turn, peers: &Peers, node: NodeId) -> bool {
+    /// The same for transfers whose only debit is their owner's.
+    #[inline]
+    pub fn may_pair(&self, turn: &Turn, peers: &Peers, node: NodeId) -> bool {
         !self.third_clock.has_three_others && is_near(turn, peers, node)
+    }
+
+    /// Whether a participant's leader on that node would give the second reading.
+    #[inline]
+    pub fn is_near(&self, turn: &Turn, peers: &Peers, node: NodeId) -> bool {
+        is_near(turn, peers, node)
     }
 
     /// As that leader: the stamp that both clocks vouch for.

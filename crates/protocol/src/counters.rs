@@ -76,6 +76,14 @@ counters! {
     // Work and latency.
     /// Batches of requests that the lanes started.
     batches
+    /// Sections that leaders here made of their own transfers.
+    sections
+    /// Transfers that committed without leaving their sections.
+    section_commits
+    /// Transfers that their owner's leader handled singly, outside a section.
+    unpacked
+    /// Credits that came in a section, and that a participant handled singly.
+    credits_unpacked
     /// Time from arrival to outcome, summed over transfers.
     transfer_nanos
     /// Time from arrival to getting a timestamp, summed over transfers.

@@ -1,11 +1,35 @@
 //! What the coordinator and the participant both do with [`escrow`](super::escrow): rule, claim, wait, post and release.
 
+use meridian_model::section::Section;
+use meridian_model::{Currency, Leg};
 use meridian_protocol::ports::{Book, Slot};
 use meridian_time::{Span, Timestamp};
 
 use super::escrow::{ClaimRequest, Claimant, EscrowVerdict, Horizon, Place, Waiter};
 use super::{Leader, Leadership};
-use crate::ledger::{Posting, PrepareNumber, Record};
+use crate::ledger::{Posting, PrepareNumber, Record, SectionHead, postings_of};
+
+/// Rows of one section that have committed.
+#[derive(Default)]
+pub struct Bunch {
+    pub commits: Vec<(PrepareNumber, Timestamp)>,
+    places: Vec<Place>,
+}
+
+impl Bunch {
+    #[inline(always)]
+    pub fn push(&mut self, prepare: PrepareNumber, timestamp: Timestamp, place: Place) {
+        self.commits.push((prepare, timestamp));
+        self.places.push(place);
+    }
+
+    #[inline]
+    pub fn emptied(mut self) -> Self {
+        self.commits.clear();
+        self.places.clear();
+        self
+    }
+}
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn serve_queue(&mut self, slot: Slot) {
@@ -58,6 +82,50 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.reads.overshoots.add(prepared.stamp, timestamp);
         }
         self.leadership.log_commit(prepare, timestamp);
+    }
+
+    /// Does [`Self::post`] and [`Self::release`] for rows of a section that begins with the Prepare `first`.
+    /// Returns false if the ledger has a flaw, and then nobody may be told.
+    pub(super) fn post_rows(
+        &mut self,
+        (first, head, rows): (PrepareNumber, SectionHead, &Section),
+        bunch: &Bunch,
+    ) -> bool {
+        self.ledger.post_all(&bunch.commits);
+        let Leadership { escrow, reads, batch, .. } = &mut *self.leadership;
+        batch.commits(&bunch.commits);
+        let (mut highest, mut overshoot) = (Timestamp::ZERO, Timestamp::ZERO);
+        for (&(prepare, timestamp), &place) in bunch.commits.iter().zip(&bunch.places) {
+            let row = (prepare - first) as usize;
+            let stamp = head.stamp_of(row);
+            highest = highest.max(timestamp);
+            overshoot = overshoot.max(if timestamp > stamp { timestamp } else { Timestamp::ZERO });
+            for posting in postings_of(rows, row) {
+                escrow.release(&[posting], stamp, place, Some(timestamp));
+                reads.blocked.mark_wallet_dirty(posting.slot);
+            }
+        }
+        reads.overshoots.add(head.stamp, overshoot);
+        reads.are_dirty = true;
+        self.leadership.close_at(highest);
+        self.note_flips_in_escrow();
+        self.ledger.flaw().is_none()
+    }
+
+    /// The leg's posting, if its wallet was open when it was `requested`, holds the currency, and can take it with ease
+    /// at `stamp`. With no `currency`, the wallet sets it.
+    #[inline(always)]
+    pub(super) fn unhindered(
+        &self,
+        Leg { wallet, change }: Leg,
+        (requested, stamp): (Timestamp, Timestamp),
+        currency: &mut Option<Currency>,
+    ) -> Option<Posting> {
+        let (slot, account) = self.ledger.find_at(wallet, requested).ok()?;
+        let (posting, holds) = (Posting::plain(slot, change), account.terms.currency);
+        let is_unhindered =
+            || self.leadership.escrow.is_unhindered(&self.ledger.book, account, posting, stamp);
+        (*currency.get_or_insert(holds) == holds && is_unhindered()).then_some(posting)
     }
 
     /// Frees the claims of a Prepare that the ledger still has.

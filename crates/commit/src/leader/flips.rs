@@ -21,7 +21,8 @@ pub enum UnderWay {
 impl Leadership {
     pub fn flip_bit(&mut self, ledger: &mut Ledger<impl Book>, what: UnderWay) -> Option<()> {
         match what {
-            UnderWay::Prepare => ledger.state.prepared.iter_mut().next()?.1.body.flip_bit(),
+            UnderWay::Prepare => ledger.state.prepared.flip_bit()?,
+            UnderWay::Attempt if self.coordinator.sections.flip_bit().is_some() => {}
             UnderWay::Attempt => self.coordinator.attempts.iter_mut().next()?.1.flip_bit(),
             UnderWay::Claims(wallet) => self.escrow.flip_bit(ledger.book.find(wallet)?),
             UnderWay::Parked(identity) => {

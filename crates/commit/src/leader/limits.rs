@@ -18,24 +18,38 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn is_beyond(&mut self, times_the_limit: u64, unsaved_bytes: u64) -> bool {
-        let (leadership, limits) = (&self.leadership, self.lane.turn.config.limits);
-        // Nearly every Prepare that is not yet applied is among the open ones too.
-        let open =
-            leadership.coordinator.transfers.len() + leadership.participant.remote_attempts.len();
-        let unapplied = (leadership.next_prepare - leadership.next_applied) as usize;
-        let underway = open.max(unapplied) + leadership.then.len();
-        let full = unsaved_bytes > times_the_limit * 3 * limits.unsaved_bytes
-            || underway as u64 >= (2 + times_the_limit) * limits.requests as u64;
+        let full = unsaved_bytes > times_the_limit * 3 * self.lane.turn.config.limits.unsaved_bytes
+            || self.room(times_the_limit) == 0;
         self.lane.turn.counters.congested += u64::from(full);
         full || self.ledger.state.breach.is_some()
             || self.is_read_only()
             || self.has_too_much_unfinished(times_the_limit as usize)
     }
 
+    /// How many more may begin, unless [`Self::is_full`] for another reason.
+    pub(super) fn room_for_transfers(&self) -> usize {
+        self.room(1)
+    }
+
+    pub(super) fn room_for_remote_attempts(&self) -> usize {
+        self.room(2)
+    }
+
+    fn room(&self, times_the_limit: u64) -> usize {
+        let leadership = &self.leadership;
+        // Nearly every Prepare that is not yet applied is among the open ones too.
+        let open = leadership.coordinator.transfers.len() + leadership.participant.len();
+        let unapplied = (leadership.next_prepare - leadership.next_applied) as usize;
+        let underway = open.max(unapplied) + leadership.then.len();
+        ((2 + times_the_limit as usize) * self.lane.turn.config.limits.requests)
+            .saturating_sub(underway)
+    }
+
     #[inline]
     pub(super) fn has_too_much_unfinished(&mut self, times_the_limit: usize) -> bool {
         let unapplied = self.leadership.batch.len() + self.leadership.unapplied_bytes;
-        let full = unapplied + self.ledger.prepared_bytes >= times_the_limit * UNFINISHED_BYTES_MAX;
+        let full = unapplied + self.ledger.state.prepared.bytes()
+            >= times_the_limit * UNFINISHED_BYTES_MAX;
         self.lane.turn.counters.congested += u64::from(full);
         full
     }

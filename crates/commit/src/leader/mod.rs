@@ -21,7 +21,6 @@ mod opening;
 mod outbox;
 mod participant;
 mod planning;
-mod prefetch;
 mod reads;
 mod repair;
 mod reservations;
@@ -31,16 +30,18 @@ mod turns;
 
 use std::collections::VecDeque;
 
+use meridian_model::section::Section;
 use meridian_model::{Endpoint, GroupId, Identity, Invalid, NodeId};
 use meridian_protocol::Caller;
-use meridian_protocol::ports::{Book, Safeguard, Serial};
+use meridian_protocol::ports::{Book, Safeguard, Serial, Slot};
 use meridian_protocol::sizes::ENTRY_BYTES_FULL;
 use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use crate::Context;
-use crate::ledger::{Draft, Ledger, PrepareNumber, Prepared, Record};
+use crate::ledger::{Draft, Ledger, PrepareNumber, Prepared, Record, SectionHead};
+use claims::Bunch;
 use coordinator::Coordinator;
 use escrow::{Age, Claimant, Escrow};
 #[cfg(feature = "sabotage")]
@@ -59,9 +60,6 @@ pub use repair::restart_check::Restart;
 use reservations::Reservations;
 use stopped::Idleness;
 use turns::Turns;
-
-/// So many Prepares of an entry are followed up together, and their cache misses overlap.
-const PREPARES_AT_ONCE: u64 = 32;
 
 /// What to do once a record other than a Prepare is committed.
 enum RareAfterCommit {
@@ -108,6 +106,8 @@ pub struct Leadership {
     pub reads: Reads,
     repair: Repair,
     escrow: Escrow,
+    /// Empty between uses.
+    bunch: Bunch,
     planning: Planning,
     turns: Turns,
     reservations: Reservations,
@@ -163,6 +163,7 @@ impl Leadership {
             reads: Reads::new(seed),
             repair: Repair::new(term),
             escrow: Escrow::new(lane.turn.profile.starving, seed),
+            bunch: Bunch::default(),
             planning: Planning::new(seed),
             turns: Turns::default(),
             reservations: Reservations::new(seed),
@@ -225,9 +226,8 @@ impl Leadership {
         self.batches_proposed += 1;
         self.unapplied.push_back((now, entry.len(), self.closing));
         self.unapplied_bytes += entry.len();
-        self.most_under_way = self
-            .most_under_way
-            .max(self.coordinator.transfers.len() + self.participant.remote_attempts.len());
+        self.most_under_way =
+            self.most_under_way.max(self.coordinator.transfers.len() + self.participant.len());
         Some(entry)
     }
 
@@ -270,6 +270,25 @@ impl Leadership {
         self.next_prepare - 1
     }
 
+    /// Returns the number of its first Prepare. Only a participant's has a `watermark`.
+    #[inline]
+    fn log_section(
+        &mut self,
+        head: SectionHead,
+        watermark: Option<Serial>,
+        rows: &Section,
+    ) -> PrepareNumber {
+        self.batch.section(head, watermark, rows);
+        let first = self.await_prepare(head.stamp_of(rows.len() - 1));
+        self.next_prepare = first + rows.len() as u64;
+        first
+    }
+
+    #[inline]
+    pub fn prefetch_claims(&self, slot: Slot) {
+        self.escrow.prefetch(slot);
+    }
+
     #[inline]
     fn stamp_above_floor(&self, witnessed: Timestamp) -> Timestamp {
         witnessed.max(self.floor + Span::NANOSECOND)
@@ -286,6 +305,7 @@ impl<B: Book> Leader<'_, B> {
         self.begin_repairs();
         self.log_any_loss();
         self.ledger.check_open_prepares();
+        self.ledger.unpack_all();
         let open: Vec<_> = self.ledger.state.prepared.iter().map(|(number, _)| number).collect();
         for prepare in open {
             let Prepared { attempt, stamp, ref body, committed, .. } =
@@ -295,8 +315,14 @@ impl<B: Book> Leader<'_, B> {
                 self.log_posted(prepare, timestamp);
                 continue;
             }
-            let claimant =
-                Claimant { prepare, stamp, age: Age::default(), is_funded: false, depth: 0 };
+            let claimant = Claimant {
+                prepare,
+                stamp,
+                age: Age::default(),
+                is_ours: false,
+                is_funded: false,
+                depth: 0,
+            };
             self.leadership.escrow.claim(&body.claims(&self.ledger.book), claimant);
             let (identity, original, plan) = (body.identity(), body.original(), body.plan());
             let by = if attempt.owner == self.group() {
@@ -340,15 +366,9 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             LedgerMessage::Transfers(ref batch) => {
-                self.lane.ask_all_singly(from, self.ledger.group, batch)
+                self.leadership.coordinator.intake.batches.push((from, batch.clone()))
             }
-            LedgerMessage::Credits(ref batch) => {
-                let rows = wire::Credit::by_attempt(&batch.rows).map(|it| batch.head.prepare(it));
-                self.prepare_all(
-                    from,
-                    &wire::Batch { head: batch.head.prepares, rows: rows.collect() },
-                );
-            }
+            LedgerMessage::Credits(ref batch) => self.take_credits(from, batch),
             LedgerMessage::Prepares(ref batch) => self.prepare_all(from, batch),
             // They may be for other transfers, if that term's leader was restored from a snapshot.
             LedgerMessage::Votes(ref batch) if batch.head.term != self.leadership.term => {}
@@ -388,10 +408,11 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.batches_applied += 1;
         self.leadership.unapplied_bytes -=
             self.leadership.unapplied.pop_front().map_or(0, |it| it.1);
-        self.leadership.batch.forget_oldest();
         self.leadership.reads.are_dirty = true;
         let applied = self.leadership.batches_applied;
         self.leadership.reads.overshoots.end_entry(self.ledger.state.closed);
+        self.follow_up_own_sections();
+        self.follow_up_remote_sections();
         self.follow_up_prepares();
         while let Some((_, then)) =
             self.leadership.then.pop_front_if(|(batch, _)| *batch <= applied)
@@ -400,19 +421,16 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
+    /// For those that we keep singly. The ledger may have unpacked others, and the same entry may have aborted some.
     fn follow_up_prepares(&mut self) {
-        let end = self.ledger.state.prepared.next_number();
-        while self.leadership.next_applied < end {
-            let first = self.leadership.next_applied;
-            self.leadership.next_applied = end.min(first + PREPARES_AT_ONCE);
-            self.leadership.prefetch_applied(self.ledger, first..self.leadership.next_applied);
-            for prepare in first..self.leadership.next_applied {
-                match self.ledger.state.prepared.get(prepare) {
-                    Some(it) if it.attempt.owner == self.group() => self.begun(it.attempt.serial),
-                    Some(it) => self.prepared(prepare, it.stamp),
-                    // The same entry has aborted it.
-                    None => {}
-                }
+        let open = &self.ledger.state.prepared;
+        let first = std::mem::replace(&mut self.leadership.next_applied, open.next_number());
+        let applied = open.singles_from(first).map(|(prepare, it)| (prepare, it.attempt, it.stamp));
+        for (prepare, attempt, stamp) in Vec::from_iter(applied) {
+            if attempt.owner == self.group() {
+                self.begun(attempt.serial);
+            } else if self.leadership.participant.remote_attempts.get(prepare).is_some() {
+                self.prepared(prepare, stamp);
             }
         }
     }
@@ -441,6 +459,13 @@ impl<B: Book> Leader<'_, B> {
     /// Gives another chance to whatever waited for this turn's events, and sends the batches that the turn has filled.
     /// It is due after every other call.
     pub fn wake(&mut self) {
+        if self.lane.turn.unpacks_at_random() {
+            self.unpack_any_own_row();
+            self.unpack_any_remote_row();
+        }
+        if self.leadership.coordinator.sections.are_ready {
+            self.commit_sections();
+        }
         if !self.leadership.participant.awaiting_room.is_empty() && self.leadership.reads.are_dirty
         {
             self.retry_awaiting_room();
@@ -460,6 +485,11 @@ impl<B: Book> Leader<'_, B> {
                 break;
             }
         }
+        if !self.leadership.coordinator.intake.batches.is_empty() {
+            self.take_batches();
+            // Its credits may be what a waiter can ride on.
+            return self.wake();
+        }
         self.give_up_front_rounds();
         if std::mem::take(&mut self.leadership.reads.are_dirty) {
             self.retry_reads();
@@ -467,8 +497,8 @@ impl<B: Book> Leader<'_, B> {
         self.note_flips_in_escrow();
         self.answer_confirmed();
         self.send_batches();
-        self.leadership.coordinator.attempts.tidy();
-        self.leadership.participant.remote_attempts.tidy();
+        self.leadership.coordinator.tidy();
+        self.leadership.participant.tidy();
     }
 
     /// Before anything that was ruled is told or proposed.
@@ -506,7 +536,7 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.reads.are_dirty = true;
             let needed = std::mem::take(&mut self.leadership.most_under_way);
             self.leadership.coordinator.shrink(needed);
-            self.leadership.participant.remote_attempts.shrink(needed);
+            self.leadership.participant.shrink(needed);
             self.leadership.escrow.shrink(needed);
         }
         // In a busy group the next entry is about to come anyway.
@@ -526,9 +556,8 @@ impl<B: Book> Leader<'_, B> {
         let mut fronts: Vec<Endpoint> = self.leadership.reads.blocked.fronts().collect();
         fronts.extend(self.leadership.reads.unconfirmed.fronts());
         fronts.extend(self.leadership.reads.slices.fronts());
-        fronts.extend(self.leadership.coordinator.transfers.fronts());
-        fronts.extend(self.leadership.coordinator.attempts.fronts());
-        fronts.extend(self.leadership.participant.remote_attempts.coordinators());
+        fronts.extend(self.leadership.coordinator.fronts());
+        fronts.extend(self.leadership.participant.coordinators());
         fronts.extend(self.leadership.then.iter().filter_map(|(_, then)| then.waiter()));
         fronts.sort_unstable();
         fronts.dedup();

@@ -8,7 +8,7 @@ use meridian_protocol::wire::{Batch, LedgerMessage, Row, Stamped, StampedHead};
 use rustc_hash::FxHashMap;
 
 use crate::Context;
-use crate::ledger::{Ledger, PrepareNumber, Prepared, State, VoteState};
+use crate::ledger::{Ledger, OpenPrepare, PrepareNumber, State, VoteState};
 
 pub struct Outbox<R: Row> {
     message: fn(Batch<R>) -> LedgerMessage,
@@ -65,7 +65,7 @@ fn send(peers: &mut Peers, to: Endpoint, group: GroupId, message: LedgerMessage)
 pub fn vote_for_leader<B>(ledger: &mut Ledger<B>, lane: Context, first: PrepareNumber) {
     let State { prepared, participant_votes, .. } = &mut ledger.state;
     let mut votes = Outbox::new(LedgerMessage::Votes);
-    for (position, &Prepared { attempt, .. }) in prepared.iter_from(first) {
+    for (position, OpenPrepare { attempt, .. }) in prepared.iter_from(first) {
         let (owner, serial) = (attempt.owner, attempt.serial);
         if owner != ledger.group
             && let Some(to) = lane.peers.routes.leader(owner)

@@ -77,7 +77,9 @@ impl Leadership {
                         .get(&identity)
                         .is_none_or(|it| it.unplanned.is_none())
             }
-            Draw::Remote(it) => remote.find(it).is_some() || remote.unprepared.contains_key(&it),
+            Draw::Remote(it) => {
+                remote.find_single(it).is_some() || remote.unprepared.contains_key(&it)
+            }
         }
     }
 

@@ -63,7 +63,7 @@ impl<B: Book> Leader<'_, B> {
         for prepared in open.filter(|it| it.committed.is_none()).take(INQUIRIES_MAX) {
             let (owner, serial) = (prepared.attempt.owner, prepared.attempt.serial);
             if owner != participant && peers.routes.leader(owner).is_none() {
-                let identity = prepared.body.identity();
+                let identity = prepared.body().identity();
                 for to in turn.possible_replicas(owner, false) {
                     peers.tell(to, owner, LedgerMessage::Inquire { serial, participant, identity });
                 }

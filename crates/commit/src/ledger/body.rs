@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::packing::{
     Unpacker, put_content, put_note, put_plan, put_signed, put_unsigned,
 };
+use meridian_model::section::Section;
 use meridian_model::{Action, DrawNote, Few, GroupPlan, Identity, Plan, Transfer};
 use meridian_money::ActionKind;
 use meridian_protocol::ports::{Book, Slot};
@@ -46,8 +47,15 @@ impl Posting {
     }
 }
 
+#[inline(always)]
+pub fn postings_of(rows: &Section, row: usize) -> impl Iterator<Item = Posting> + Clone {
+    let postings = rows.postings(row).map(|it| rows.posting(it));
+    postings.map(|(slot, change)| Posting::plain(slot, change))
+}
+
 /// The identity, the group's own postings, and in the owner's group the rest of the transfer. In another
 /// group, an operation has its part of the plan there.
+#[derive(Clone)]
 pub struct Body {
     identity: Identity,
     postings: u16,
@@ -62,6 +70,7 @@ pub struct Body {
 }
 
 /// The rest, as the log has it.
+#[derive(Clone)]
 enum Tail {
     Short { length: u8, bytes: [u8; SHORT_BYTES] },
     Long(Box<[u8]>),
@@ -132,6 +141,15 @@ impl Body {
     pub(super) fn new(packed: &[u8]) -> Option<Self> {
         let mut body = Self::default();
         body.fill(packed, packed.len()).map(|()| body)
+    }
+
+    /// What the row's own record would have had.
+    pub fn of_row(rows: &Section, row: usize) -> Self {
+        let (postings, mut packed) =
+            (Few::from_iter(postings_of(rows, row)), Vec::with_capacity(96));
+        pack(&mut packed, &postings, rows.identity(row));
+        packed.extend_from_slice(rows.content(row).0);
+        Self::new(&packed).expect("we packed it")
     }
 
     /// From the first `length` of these bytes, unless they are malformed. It is done in place, because
@@ -238,6 +256,18 @@ impl Body {
     #[inline(always)]
     pub fn for_each_posting(&self, each: impl FnMut(Posting)) {
         self.pass_postings(each);
+    }
+
+    #[inline(always)]
+    pub(super) fn iter_postings(&self) -> impl Iterator<Item = Posting> + Clone {
+        let mut input = Unpacker(self.padded_tail().0);
+        (0..self.postings).map(move |at| {
+            let mut posting = Posting::plain(self.slot, self.change);
+            if at > 0 {
+                (posting, input) = further_posting(input);
+            }
+            posting
+        })
     }
 
     /// Shows each posting. Returns the content, and the same with its padding.

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::checks::require;
 use super::posting::tallies_of;
-use super::{Flaw, Ledger, Posting, Prepared, State};
+use super::{Flaw, Ledger, OpenPrepare, Posting, State};
 
 /// So many wallets are read in one step, in about 0.15 ms. With fewer there would be so many sums
 /// that a posting would miss the cache for its own.
@@ -158,11 +158,12 @@ impl<B: Book> Ledger<B> {
         let State { closed, lease_end, next_serial, prepared, digests, .. } = &self.state;
         let mut balances = digests.segments.iter().copied().fold(0, u128::wrapping_add) as u64;
         let (mut history, mut open) = (digests.history, prepared.next_number());
-        for (number, Prepared { attempt, stamp, body, committed }) in prepared.iter() {
+        for (number, it @ OpenPrepare { attempt, stamp, committed, .. }) in prepared.iter() {
+            let body = it.body();
             let (stamp, serial) = (stamp.as_nanos() as u64, attempt.serial);
             let head = [open, number, stamp, attempt.owner.into(), serial.term, serial.sequence];
             open = xxh3_64_with_seed(&body.packed(), hash_words(head));
-            let &Some(timestamp) = committed else { continue };
+            let Some(timestamp) = committed else { continue };
             let (identity, content) = body.unpack(|identity, Posting { slot, change, .. }| {
                 let weight = weight(slot, self.book.account(slot).wallet);
                 balances = balances.wrapping_sub(weight.wrapping_mul(change as u64));

@@ -7,25 +7,36 @@
 //! A record's first byte has its kind in two bits. The other six hold a *short step*, if the record's
 //! number is just past that of the last of its kind, and all else that names it is the same.
 //!
+//! A [section](meridian_model::section) stands for a run of Begins or Prepares, and two columns for a run of Commits.
+//!
 //! This is on disk: a change needs a new `FORMAT` in the store.
 
 use std::collections::VecDeque;
 
 use borsh::BorshDeserialize;
+use meridian_model::columns::Column;
 use meridian_model::packing::{Unpacker, put_signed, put_sized, put_unsigned};
+use meridian_model::section::{SECTION_ROWS_MAX, Section};
 use meridian_model::{DrawNote, GroupPlan, Identity, Transfer, prefetch_end};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::sizes::{ENTRY_BYTES_FULL, ENTRY_BYTES_MAX};
 use meridian_protocol::wire::{self, AttemptId};
 use meridian_time::Timestamp;
 
-use super::body::{self, Body, Posting};
+use super::SectionHead;
+use super::body::{self, Posting};
 use super::record::{PrepareNumber, Record};
 
 const BEGIN: u8 = 0;
 const PREPARE: u8 = 1;
 const COMMIT: u8 = 2;
 const OTHER: u8 = 3;
+/// Since format 28, in the other bits of an [`OTHER`].
+const OWN_SECTION: u64 = 1;
+const REMOTE_SECTION: u64 = 2;
+const COMMITS: u64 = 3;
+/// Fewer take less room as records of their own.
+const COMMITS_MIN: usize = 6;
 const KIND_BITS: u32 = 2;
 /// Commits come a little out of order, so their short steps start this far back.
 const COMMIT_STEPS_BACK: u64 = 24;
@@ -48,8 +59,38 @@ pub enum Item<'a> {
         prepare: PrepareNumber,
         timestamp: Timestamp,
     },
+    /// The owner's Prepares.
+    OwnSection {
+        term: u64,
+        stamp: Timestamp,
+        rows: &'a [u8],
+    },
+    /// A participant's, of one owner.
+    RemoteSection {
+        head: SectionHead,
+        watermark: Serial,
+        rows: &'a [u8],
+    },
+    Commits(Commits<'a>),
     /// An encoded [`Record`].
     Other(&'a [u8]),
+}
+
+pub struct Commits<'a> {
+    bytes: &'a [u8],
+    count: usize,
+    prepares: Column<1>,
+    timestamps: Column<1>,
+}
+
+impl Commits<'_> {
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = (PrepareNumber, Timestamp)> {
+        (0..self.count).map(|row| {
+            let timestamp = Timestamp::from_nanos(self.timestamps.get(self.bytes, row) as i64);
+            (self.prepares.get(self.bytes, row), timestamp)
+        })
+    }
 }
 
 /// What the next distances are from.
@@ -86,25 +127,13 @@ fn step(input: &mut Unpacker, latest: &mut u64) -> Option<u64> {
     Some(*latest)
 }
 
-/// Where a [`Draft`] has the body of a Begin.
-#[derive(Clone, Copy)]
-pub struct BodyPosition {
-    entry: u32,
-    offset: u32,
-}
-
-/// Records that are yet to be applied. However many come at once, they are cut into entries of a
+/// Records that are yet to be proposed. However many come at once, they are cut into entries of a
 /// bounded size, and any prefix of those may be all that commits.
 #[derive(Default)]
 pub struct Draft {
-    /// The entries that take no more records, oldest first.
+    /// The entries that take no more records, oldest first, and their bytes.
     closed: VecDeque<Vec<u8>>,
-    /// How many of those have been proposed, and the bytes of the others.
-    proposed: usize,
     full_bytes: usize,
-    /// How many have left `closed`. It wraps.
-    applied: u32,
-    spare: Vec<u8>,
     /// The entry that is being put together.
     bytes: Vec<u8>,
     latest: Latest,
@@ -122,58 +151,37 @@ impl Draft {
 
     /// How many entries come before the one that has the newest record.
     pub fn entries_ahead(&self) -> u64 {
-        (self.closed.len() - self.proposed) as u64
+        self.closed.len() as u64
     }
 
-    /// The oldest entry that has not been proposed. The log keeps it, so it gets no more room than it needs.
+    /// The oldest entry.
     pub fn take(&mut self) -> Vec<u8> {
-        if self.entries_ahead() == 0 {
-            self.close_entry();
-        }
-        let entry = self.closed[self.proposed].clone();
-        (self.proposed, self.full_bytes) = (self.proposed + 1, self.full_bytes - entry.len());
+        let Some(entry) = self.closed.pop_front() else { return self.take_newest() };
+        self.full_bytes -= entry.len();
         entry
     }
 
-    /// The oldest entry has been applied, so the ledger has its bodies now.
-    pub fn forget_oldest(&mut self) {
-        if let Some(entry) = self.closed.pop_front_if(|_| self.proposed > 0) {
-            (self.proposed, self.applied) = (self.proposed - 1, self.applied.wrapping_add(1));
-            self.spare = entry;
-        }
-    }
-
-    /// Its entry must not have been applied.
-    pub fn body(&self, BodyPosition { entry, offset }: BodyPosition) -> Body {
-        let entry = self.closed.get(entry.wrapping_sub(self.applied) as usize);
-        let packed = Unpacker(&entry.unwrap_or(&self.bytes)[offset as usize..]).sized();
-        packed.and_then(Body::new).expect("we packed it")
-    }
-
+    /// The log keeps it, so it gets no more room than it needs.
     #[inline(never)]
-    fn close_entry(&mut self) {
+    fn take_newest(&mut self) -> Vec<u8> {
         assert!(self.bytes.len() <= ENTRY_BYTES_MAX, "an entry of {} bytes", self.bytes.len());
-        self.full_bytes += self.bytes.len();
-        self.spare.clear();
-        self.closed.push_back(std::mem::replace(&mut self.bytes, std::mem::take(&mut self.spare)));
+        let entry = self.bytes.clone();
+        self.bytes.clear();
         self.latest = Latest::default();
+        entry
     }
 
     #[inline(always)]
     fn make_room(&mut self) {
         if self.bytes.len() >= ENTRY_BYTES_FULL {
-            self.close_entry();
+            let entry = self.take_newest();
+            self.full_bytes += entry.len();
+            self.closed.push_back(entry);
         }
     }
 
     #[inline]
-    pub fn begin(
-        &mut self,
-        serial: Serial,
-        stamp: Timestamp,
-        own: &[Posting],
-        all: &Transfer,
-    ) -> BodyPosition {
+    pub fn begin(&mut self, serial: Serial, stamp: Timestamp, own: &[Posting], all: &Transfer) {
         self.make_room();
         let Self { bytes, latest, .. } = self;
         prefetch_end(bytes);
@@ -183,9 +191,7 @@ impl Draft {
         }
         latest.own = serial;
         put_step(bytes, &mut latest.stamp, stamp.as_nanos() as u64);
-        let offset = bytes.len() as u32;
         put_sized(bytes, |out| body::pack_with_transfer(out, own, all));
-        BodyPosition { entry: self.applied.wrapping_add(self.closed.len() as u32), offset }
     }
 
     #[inline]
@@ -225,6 +231,34 @@ impl Draft {
         }
         latest.prepare = prepare;
         put_step(bytes, &mut latest.timestamp, timestamp.as_nanos() as u64);
+    }
+
+    /// No more than a section has rows.
+    #[inline]
+    pub fn commits(&mut self, commits: &[(PrepareNumber, Timestamp)]) {
+        if commits.len() < COMMITS_MIN {
+            return commits.iter().for_each(|it| self.commit(it.0, it.1));
+        }
+        self.make_room();
+        put_kind(&mut self.bytes, OTHER, Some(COMMITS));
+        put_unsigned(&mut self.bytes, commits.len() as u64);
+        Column::<1>::put(&mut self.bytes, commits, |it| it.0);
+        Column::<1>::put(&mut self.bytes, commits, |it| it.1.as_nanos() as u64);
+    }
+
+    /// Only a participant's has a `watermark`.
+    #[inline]
+    pub fn section(&mut self, head: SectionHead, watermark: Option<Serial>, rows: &Section) {
+        self.make_room();
+        let Self { bytes, latest, .. } = self;
+        put_kind(bytes, OTHER, Some(watermark.map_or(OWN_SECTION, |_| REMOTE_SECTION)));
+        put_unsigned(bytes, head.term);
+        put_step(bytes, &mut latest.stamp, head.stamp.as_nanos() as u64);
+        if let Some(Serial { term, sequence }) = watermark {
+            [head.owner.into(), term, sequence].into_iter().for_each(|it| put_unsigned(bytes, it));
+        }
+        put_unsigned(bytes, rows.bytes().len() as u64);
+        bytes.extend_from_slice(rows.bytes());
     }
 
     pub fn other(&mut self, record: &Record) {
@@ -304,6 +338,22 @@ impl<'a> Items<'a> {
                 Item::Commit { prepare: latest.prepare, timestamp }
             }
             (OTHER, 0) => Item::Other(input.sized()?),
+            (OTHER, kind @ (OWN_SECTION | REMOTE_SECTION)) => {
+                let (term, stamp) = (input.unsigned()?, time(step(input, &mut latest.stamp)?));
+                if kind == OWN_SECTION {
+                    return Some(Item::OwnSection { term, stamp, rows: input.sized()? });
+                }
+                let head = SectionHead { owner: input.small()?, term, stamp };
+                let watermark = Serial { term: input.unsigned()?, sequence: input.unsigned()? };
+                Item::RemoteSection { head, watermark, rows: input.sized()? }
+            }
+            (OTHER, COMMITS) => {
+                let count = Some(input.small()? as usize).filter(|&it| it <= SECTION_ROWS_MAX)?;
+                let bytes = input.0;
+                let prepares = Column::take(bytes, input, count)?;
+                let timestamps = Column::take(bytes, input, count)?;
+                Item::Commits(Commits { bytes, count, prepares, timestamps })
+            }
             _ => return None,
         })
     }
@@ -323,6 +373,12 @@ pub fn decode_all(entry: &[u8]) {
                 super::Body::is_intact(body);
             }
             Item::Other(bytes) => drop(other_record(bytes)),
+            Item::OwnSection { rows, .. } | Item::RemoteSection { rows, .. } => {
+                if let Some(rows) = Section::read(rows) {
+                    (0..rows.len()).for_each(|row| drop(super::Body::of_row(&rows, row)));
+                }
+            }
+            Item::Commits(commits) => commits.iter().for_each(drop),
             Item::Commit { .. } => {}
         }
     }
@@ -381,22 +437,29 @@ fn numbers_come_back_on_both_sides_of_a_short_step() {
 }
 
 #[test]
-fn a_body_is_found_until_its_entry_is_applied_wherever_that_waits() {
-    let legs = [(1, -5), (2, 5)].map(|(wallet, change)| meridian_model::Leg { wallet, change });
-    let transfer =
-        |id| Transfer::new(id, None, legs.into_iter().collect(), None, "r".repeat(100).into());
-    let (mut draft, mut unapplied) = (Draft { applied: u32::MAX, ..Draft::default() }, vec![]);
-    for id in 0..20_000 {
-        let at = draft.begin(Serial::default(), Timestamp::MAX, &[], &transfer(id).unwrap());
-        unapplied.push((id, at));
-        if id % 5_000 == 4_999 {
-            draft.forget_oldest();
-            draft.take();
-            unapplied.retain(|(_, at)| at.entry != draft.applied.wrapping_sub(1));
-            assert!(draft.entries_ahead() > 0);
-            for &(id, at) in &unapplied {
-                assert_eq!(Ok(draft.body(at).transfer()), transfer(id));
-            }
-        }
-    }
+fn sections_and_runs_of_commits_come_back_among_other_records() {
+    let mut builder = meridian_model::section::SectionBuilder::default();
+    builder.add_posting(4, -9);
+    builder.end_row(Identity { owner: 1, id: 2 }, 3);
+    let (rows, mut draft, at) = (builder.finish(), Draft::default(), Timestamp::from_nanos);
+    let head = SectionHead { owner: 5, term: 6, stamp: at(1 << 60) };
+    let commits = Vec::from_iter((0..40).map(|it| (it * 7 % 11, at(9_000 - it as i64))));
+    draft.section(head, Some(Serial { term: 7, sequence: 8 }), &rows);
+    draft.commits(&commits);
+    draft.commit(1, at(2));
+    draft.section(SectionHead { stamp: at(5), ..head }, None, &rows);
+    let entry = draft.take();
+    let mut items = Items::of(&entry);
+    let Some(Item::RemoteSection { head: read, watermark, rows: bytes }) = items.next() else {
+        panic!()
+    };
+    assert_eq!((read, watermark.term, watermark.sequence, bytes), (head, 7, 8, rows.bytes()));
+    assert!(matches!(items.next(), Some(Item::Commits(it)) if it.iter().eq(commits)));
+    assert!(
+        matches!(items.next(), Some(Item::Commit { prepare: 1, timestamp }) if timestamp == at(2))
+    );
+    assert!(
+        matches!(items.next(), Some(Item::OwnSection { term: 6, stamp, .. }) if stamp == at(5))
+    );
+    assert!(!items.are_left());
 }

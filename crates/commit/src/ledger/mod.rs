@@ -14,6 +14,8 @@ mod digest;
 mod entry;
 mod events;
 mod lost;
+mod open;
+mod open_section;
 mod pairs;
 mod participant_votes;
 mod posting;
@@ -29,7 +31,8 @@ mod tallies;
 mod unchecked;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, Sharding, prefetch_together};
+use meridian_model::section::Section;
+use meridian_model::{GroupId, Sharding};
 use meridian_protocol::ports::{Book, Breach, Decision, Serial};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
@@ -37,15 +40,17 @@ use meridian_time::{Span, Timestamp};
 use crate::parity;
 use agreement::Agreement;
 pub use agreement::AgreementRecord;
-pub use body::{Body, Posting};
+pub use body::{Body, Posting, postings_of};
 pub use checks::Flaw;
 use checks::require;
 use digest::Digests;
 pub use digest::check_saved_history;
+pub use entry::Draft;
 #[cfg(feature = "sabotage")]
 pub use entry::decode_all;
-pub use entry::{BodyPosition, Draft};
 use entry::{Item, Items};
+pub use open::{OpenPrepare, OpenPrepares};
+pub use open_section::SectionHead;
 pub use pairs::{Baseline, Second, second_at_or_above, second_at_or_below, timestamp_of};
 use participant_votes::ParticipantVotes;
 pub use participant_votes::VoteState;
@@ -56,9 +61,10 @@ pub use rides::DependencyState;
 use rides::Rides;
 pub(crate) use ring::Ring;
 
-const COMMITS_AT_ONCE: usize = 64;
 const MALFORMED: Flaw = "an entry of its log cannot be decoded";
 const FLIPPED: Flaw = "a bit has flipped in its memory";
+const BEGUN_TWICE: Flaw = "its log begins an attempt twice";
+const STAMPED_IN_THE_PAST: Flaw = "its log stamps a Prepare in the closed past";
 const NOT_OPEN: Flaw = "its log names a Prepare that is not open";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -102,8 +108,7 @@ pub struct State {
     pub lease_end: Timestamp,
     /// Above every attempt that this group has logged.
     pub next_serial: Serial,
-    /// By [`PrepareNumber`], which is also the order of their stamps.
-    pub prepared: Ring<Prepared>,
+    pub prepared: OpenPrepares,
     pub participant_votes: ParticipantVotes,
     pub rejections: Rejections,
     pub rides: Rides,
@@ -120,8 +125,6 @@ pub struct Ledger<B> {
     pub book: B,
     pub state: State,
     pub records_applied: u64,
-    /// Of the bodies of the open Prepares.
-    pub prepared_bytes: usize,
     flaw: Option<Flaw>,
     /// Empty between entries.
     commits: Vec<(PrepareNumber, Timestamp)>,
@@ -129,17 +132,14 @@ pub struct Ledger<B> {
 }
 
 impl<B: Book> Ledger<B> {
-    pub fn new(group: GroupId, sharding: Sharding, mut book: B, mut state: State) -> Self {
-        state.prepared.iter_mut().for_each(|(_, it)| it.seal());
+    pub fn new(group: GroupId, sharding: Sharding, mut book: B, state: State) -> Self {
         book.count_holds_apart(state.agreement.may_have_hold_below_zero(book.held_horizon()));
-        let prepared_bytes = state.prepared.iter().map(|(_, it)| it.body.bytes()).sum();
         Self {
             group,
             sharding,
             book,
             state,
             records_applied: 0,
-            prepared_bytes,
             flaw: None,
             commits: vec![],
             torn_draws: Default::default(),
@@ -179,8 +179,18 @@ impl<B: Book> Ledger<B> {
 
     /// Before they are saved, which would give a flipped bit a good parity.
     pub fn check_open_prepares(&mut self) {
-        let is_intact = self.state.prepared.iter().all(|(_, it)| it.is_intact());
-        self.passes_parity(is_intact);
+        self.passes_parity(self.state.prepared.are_intact());
+    }
+
+    /// Afterwards [`Self::prepared`] has it, if it is open.
+    pub fn unpack(&mut self, number: PrepareNumber) {
+        let unpacked = self.state.prepared.unpack(number);
+        self.note(unpacked);
+    }
+
+    pub fn unpack_all(&mut self) {
+        let unpacked = self.state.prepared.unpack_below(Timestamp::MAX);
+        self.note(unpacked);
     }
 
     /// Returns how many records the entry held. It may end half-way, with [`Ledger::flaw`].
@@ -196,7 +206,7 @@ impl<B: Book> Ledger<B> {
         while items.are_left() {
             let closes = match items.next().ok_or(MALFORMED)? {
                 Item::Begin { serial, stamp, body } => {
-                    require(serial >= self.state.next_serial, "its log begins an attempt twice")?;
+                    require(serial >= self.state.next_serial, BEGUN_TWICE)?;
                     self.pass(serial);
                     self.prepare(self.own(serial), stamp, items.padded(body), body.len())?
                 }
@@ -212,6 +222,26 @@ impl<B: Book> Ledger<B> {
                     commits.push((prepare, timestamp));
                     timestamp
                 }
+                Item::OwnSection { term, stamp, rows } => {
+                    let rows = Section::read(rows).ok_or(MALFORMED)?;
+                    let head = SectionHead { owner: self.group, term, stamp };
+                    let first = head.attempt(&rows, 0).serial;
+                    let last = head.attempt(&rows, rows.len() - 1).serial;
+                    require(self.state.next_serial <= first && first <= last, BEGUN_TWICE)?;
+                    self.pass(last);
+                    self.prepare_section(head, rows)?
+                }
+                Item::RemoteSection { head, watermark, rows } => {
+                    let rows = Section::read(rows).ok_or(MALFORMED)?;
+                    self.state.participant_votes.remember_all(head, &rows, watermark)?;
+                    self.prepare_section(head, rows)?
+                }
+                Item::Commits(run) => {
+                    let first = commits.len();
+                    commits.extend(run.iter());
+                    self.records_applied += (commits.len() - first).saturating_sub(1) as u64;
+                    commits[first..].iter().map(|it| it.1).fold(Timestamp::ZERO, Timestamp::max)
+                }
                 Item::Other(bytes) => {
                     let record = entry::other_record(bytes).ok_or(MALFORMED)?;
                     let closes = record.closes();
@@ -222,35 +252,17 @@ impl<B: Book> Ledger<B> {
             self.state.closed = self.state.closed.max(closes);
             self.records_applied += 1;
         }
-        commits.chunks(COMMITS_AT_ONCE).try_for_each(|commits| self.commit(commits))?;
+        // No other record reads what a Commit writes. So they are left until now, and wait for memory side by side.
+        self.post_in_order::<true>(&commits)?;
         commits.clear();
         self.commits = commits;
-        self.state.prepared.tidy();
-
-        Ok(())
-    }
-
-    /// No other record reads what a Commit writes. So an entry's Commits are left until its end,
-    /// and then wait for memory side by side: first for their Prepares, and then for their wallets.
-    #[inline(never)]
-    fn commit(&mut self, commits: &[(PrepareNumber, Timestamp)]) -> Result<(), Flaw> {
-        commits.iter().for_each(|&(prepare, _)| self.state.prepared.prefetch(prepare));
-        prefetch_together(|| {
-            for prepared in commits.iter().filter_map(|it| self.state.prepared.get(it.0)) {
-                if prepared.committed.is_none() {
-                    prepared.body.for_each_posting(|posting| self.book.prefetch(posting.slot));
-                }
-            }
-        });
-        for &(prepare, timestamp) in commits {
-            self.try_post::<true>(prepare, timestamp)?;
-        }
-        Ok(())
+        self.state.prepared.tidy(self.state.closed)
     }
 
     fn apply_record(&mut self, record: Record) -> Result<(), Flaw> {
         match record {
             Record::Abort { prepare } => {
+                self.state.prepared.unpack(prepare)?;
                 let prepared @ &Prepared { attempt, committed, .. } =
                     self.state.prepared.get(prepare).ok_or(NOT_OPEN)?;
                 require(prepared.is_intact(), FLIPPED)?;
@@ -259,10 +271,11 @@ impl<B: Book> Ledger<B> {
                 if attempt.owner != self.group {
                     self.state.participant_votes.revise(attempt, VoteState::Past);
                 }
-                self.forget(prepare);
+                self.state.prepared.remove(prepare);
                 self.state.decided(self.group, prepare, None)?;
             }
             Record::Ride { rider, credits } => {
+                self.state.prepared.unpack(rider)?;
                 self.state.prepared.get(rider).ok_or(NOT_OPEN)?;
                 self.state.ride(self.group, rider, &credits);
             }
@@ -316,19 +329,19 @@ impl<B: Book> Ledger<B> {
         bytes: &[u8],
         length: usize,
     ) -> Result<Timestamp, Flaw> {
-        require(stamp > self.state.closed, "its log stamps a Prepare in the closed past")?;
-        let prepared = Prepared { attempt, stamp, body: Body::default(), committed: None };
-        let prepared = self.state.prepared.push(prepared);
-        prepared.body.fill(bytes, length).ok_or(MALFORMED)?;
-        prepared.seal();
-        self.prepared_bytes += length;
+        require(stamp > self.state.closed, STAMPED_IN_THE_PAST)?;
+        self.state.prepared.push(attempt, stamp, bytes, length).ok_or(MALFORMED)?;
         Ok(stamp)
     }
 
-    #[inline]
-    fn forget(&mut self, number: PrepareNumber) {
-        self.prepared_bytes -= self.prepared(number).body.bytes();
-        self.state.prepared.remove(number);
+    /// Returns its last stamp.
+    #[inline(always)]
+    fn prepare_section(&mut self, head: SectionHead, rows: Section) -> Result<Timestamp, Flaw> {
+        require(head.stamp > self.state.closed, STAMPED_IN_THE_PAST)?;
+        let last = rows.len() - 1;
+        self.records_applied += last as u64;
+        self.state.prepared.push_section(head, rows);
+        Ok(head.stamp_of(last))
     }
 
     #[inline]
@@ -347,20 +360,25 @@ impl<B: Book> Ledger<B> {
 
     /// Posts an attempt that is known to be committed, although the log does not say so yet.
     pub fn post(&mut self, number: PrepareNumber, timestamp: Timestamp) {
-        let posted = self.try_post::<false>(number, timestamp);
+        let posted = self.post_single::<false>(number, timestamp);
+        self.note(posted);
+    }
+
+    /// The same for Prepares that may lie in sections.
+    pub fn post_all(&mut self, commits: &[(PrepareNumber, Timestamp)]) {
+        let posted = self.post_in_order::<false>(commits);
         self.note(posted);
     }
 
     /// The newest timestamp whose snapshot this replica holds whole, and which can never change.
     pub fn safe_time(&self) -> Timestamp {
-        let oldest = self.state.prepared.iter().next();
-        oldest.map_or(self.state.closed, |(_, prepared)| prepared.stamp - Span::NANOSECOND)
+        let oldest = self.state.prepared.oldest_stamp();
+        oldest.map_or(self.state.closed, |stamp| stamp - Span::NANOSECOND)
     }
 
     /// All of this group's attempts below this one are resolved in its committed log.
     pub fn watermark(&self) -> Serial {
-        let mut open = self.state.prepared.iter().map(|(_, prepared)| prepared.attempt);
-        let oldest = open.find(|attempt| attempt.owner == self.group);
+        let oldest = self.state.prepared.oldest_of(self.group);
         oldest.map_or(self.state.next_serial, |attempt| attempt.serial)
     }
 }

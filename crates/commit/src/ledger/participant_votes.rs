@@ -9,13 +9,14 @@ use std::collections::VecDeque;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::section::Section;
 use meridian_model::{GroupId, prefetch_end, prefetch_whole};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::wire::AttemptId;
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
 
-use super::Flaw;
+use super::{Flaw, SectionHead};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum VoteState {
@@ -51,6 +52,17 @@ struct Note {
 }
 
 impl Note {
+    #[inline(always)]
+    fn of(owner: GroupId, serial: Serial, stamp: Timestamp) -> Self {
+        Self { owner, low_bits: serial.sequence as u32, stamp }
+    }
+
+    /// Whether it may be added to the list, and still tell its `serial`.
+    #[inline(always)]
+    fn follows(self, newest: Serial, serial: Serial) -> bool {
+        self.serial(newest) == serial && serial.sequence > newest.sequence
+    }
+
     #[inline]
     fn serial(self, newest: Serial) -> Serial {
         Serial { sequence: newest.sequence >> 32 << 32 | u64::from(self.low_bits), ..newest }
@@ -130,9 +142,8 @@ impl ParticipantVotes {
         let range = self.ranges.entry(owner).or_default();
         range.watermark = range.watermark.max(watermark);
         if let VoteState::Prepared(stamp) = memory
-            && let note = (Note { owner, low_bits: serial.sequence as u32, stamp })
-            && note.serial(range.newest) == serial
-            && serial.sequence > range.newest.sequence
+            && let note = Note::of(owner, serial, stamp)
+            && note.follows(range.newest, serial)
         {
             range.newest = serial;
             prefetch_end(&self.noted);
@@ -142,6 +153,37 @@ impl ParticipantVotes {
         }
         self.room = self.room.checked_sub(1).unwrap_or_else(|| self.prune() + PRUNING_SLACK);
         Ok(())
+    }
+
+    /// For the rows of a section, whose sequences rise.
+    #[inline]
+    pub fn remember_all(
+        &mut self,
+        head: SectionHead,
+        rows: &Section,
+        watermark: Serial,
+    ) -> Result<(), Flaw> {
+        let range = self.ranges.entry(head.owner).or_default();
+        range.watermark = range.watermark.max(watermark);
+        let (mut newest, mut row) = (range.newest, 0);
+        self.noted.reserve(rows.len());
+        while row < rows.len()
+            && let serial = head.attempt(rows, row).serial
+            && let note = Note::of(head.owner, serial, head.stamp_of(row))
+            && note.follows(newest, serial)
+        {
+            self.noted.push(note);
+            (newest, row) = (serial, row + 1);
+        }
+        range.newest = newest;
+        self.room = self.room.checked_sub(row).unwrap_or_else(|| self.prune() + PRUNING_SLACK);
+        (row..rows.len()).try_for_each(|row| {
+            self.remember(
+                head.attempt(rows, row),
+                VoteState::Prepared(head.stamp_of(row)),
+                watermark,
+            )
+        })
     }
 
     #[cold]

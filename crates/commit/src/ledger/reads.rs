@@ -8,7 +8,7 @@ use meridian_protocol::ports::{Account, Book, Slot, Unreadable};
 use meridian_protocol::wire::{Answer, Query, ReadMode};
 use meridian_time::Timestamp;
 
-use super::{Ledger, Prepared};
+use super::{Ledger, OpenPrepare};
 
 impl<B: Book> Ledger<B> {
     /// A wallet does not exist before its opening, so this verdict holds for good.
@@ -69,8 +69,8 @@ impl<B: Book> Ledger<B> {
     /// Prepares, so that one whose owner's group has stopped holds up only the scans that would list it.
     pub fn is_safe_for(&self, scan: Scan, at: Timestamp) -> bool {
         let slot = scan.wallet().map(|wallet| self.book.find(wallet));
-        let may_list = |prepared: &Prepared| match (scan, slot) {
-            (_, Some(slot)) => prepared.body.postings().iter().any(|it| Some(it.slot) == slot),
+        let may_list = |prepared: OpenPrepare| match (scan, slot) {
+            (_, Some(slot)) => slot.is_some_and(|it| prepared.posts_to(it)),
             // It has only the group's losses, which every statement asks for.
             (Scan::Feed { after }, _) if after == Position::end_of(at) => false,
             (Scan::Feed { .. } | Scan::Journal { .. }, _) => prepared.attempt.owner == self.group,

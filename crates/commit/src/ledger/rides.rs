@@ -59,7 +59,7 @@ impl Rides {
     }
 
     #[inline]
-    fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.riders.is_empty() && self.waits.is_empty()
     }
 
@@ -78,7 +78,7 @@ impl State {
         self.revise_vote(group, rider);
         // An Abort may be earlier in the log, and a leader may have posted ahead of it.
         for &credit in credits {
-            match self.prepared.get(credit).map(|prepared| prepared.committed) {
+            match self.prepared.find(credit).map(|prepared| prepared.committed) {
                 Some(None) => {}
                 ended => self.tell_riders(group, credit, ended.flatten()),
             }

@@ -74,9 +74,16 @@ impl<T> Ring<T> {
         fill_vacant(self.place(number), item)
     }
 
-    #[inline(always)]
-    pub fn push(&mut self, item: T) -> &mut T {
-        self.insert(self.next_number(), item)
+    /// For a number that has no item, and may have been passed over.
+    pub fn insert_anywhere(&mut self, number: u64, item: T) -> &mut T {
+        if number >= self.next_number() {
+            self.insert(number, item)
+        } else if self.has_place(number) {
+            self.occupied += 1;
+            fill_vacant(self.place(number), item)
+        } else {
+            self.stragglers.entry(number).or_insert(item)
+        }
     }
 
     #[cold]
@@ -241,12 +248,20 @@ mod tests {
     }
 
     #[test]
+    fn numbers_that_were_passed_over_can_be_filled_in_any_order() {
+        let (mut ring, numbers) = (Ring::default(), [900, 905, 3, 902, 899, 906]);
+        numbers.iter().for_each(|&number| _ = ring.insert_anywhere(number, !number));
+        let sorted = [3, 899, 900, 902, 905, 906].map(|it| (it, !it));
+        assert!(ring.len() == 6 && ring.iter().map(|it| (it.0, *it.1)).eq(sorted));
+    }
+
+    #[test]
     fn a_ring_is_a_map_whose_size_a_stuck_item_does_not_inflate() {
         let mut random = SmallRng::seed_from_u64(1);
         let (mut ring, mut twin, mut leaving) = (Ring::default(), BTreeMap::new(), vec![]);
         for number in 0..50_000 {
             assert_eq!(ring.next_number(), number);
-            ring.push(!number);
+            ring.insert(number, !number);
             twin.insert(number, !number);
             leaving.push(number);
             while leaving.len() > 40 {

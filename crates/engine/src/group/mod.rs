@@ -190,12 +190,6 @@ impl<B: Book> Group<B> {
         let book = &self.ledger.book;
         let wallet = |wallet| self.prefetch_wallet(wallet, step);
         match message {
-            LedgerMessage::Votes(votes) if let Some(leadership) = &self.leadership => {
-                leadership.prefetch_votes(&self.ledger, votes, step);
-            }
-            LedgerMessage::Commits(commits) if let Some(leadership) = &self.leadership => {
-                leadership.prefetch_commits(&self.ledger, commits, step);
-            }
             _ if step > 1 => {}
             LedgerMessage::Prepares(Batch { head, rows }) => {
                 let (legs, mut last) = (rows.iter().flat_map(|row| &row.legs), None);
@@ -432,6 +426,9 @@ impl<B: Book> Group<B> {
                     let closed = self.ledger.state.closed;
                     let first = self.ledger.state.prepared.next_number();
                     self.checkpoints.unsaved_bytes += UNPACKING * self.ledger.apply(&entry.data);
+                    if lane.turn.unpacks_at_random() {
+                        self.ledger.unpack_all();
+                    }
                     self.take_digest_if_due(closed);
                     if entry.term == self.replica.term() && self.replica.leader().is_some() {
                         self.restarted_at.take_if(|it| self.replica.applied > *it);

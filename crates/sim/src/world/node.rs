@@ -127,6 +127,12 @@ impl World {
         processes.flat_map(|it| &mut it.lanes).for_each(|it| it.engine.remove_safeguard(safeguard));
     }
 
+    /// For the processes that are running, in place of the chance that each lane drew.
+    pub fn unpack_at_random(&mut self, percent: u32) {
+        let processes = self.nodes.iter_mut().flat_map(|it| &mut it.process);
+        processes.flat_map(|it| &mut it.lanes).for_each(|it| it.engine.unpack_at_random(percent));
+    }
+
     pub(super) fn process(&mut self, node: NodeId) -> &mut Process {
         self.nodes[usize::from(node)].process.as_mut().expect("the node is up")
     }

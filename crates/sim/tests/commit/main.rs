@@ -25,6 +25,7 @@ mod orphaned_prepare;
 mod overflow;
 mod repairs;
 mod returning_holds;
+mod sections;
 mod several_write_offs;
 mod shop;
 mod stopped_payer;

@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 
 use meridian_links::Sent;
 use meridian_model::feed::BACKDATED_MAX;
-use meridian_model::{Endpoint, GroupId, Invalid, Outcome, Sharding, Transfer};
+use meridian_model::{GroupId, Invalid, Outcome, Sharding, Transfer};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::wire::{AttemptId, LedgerMessage, Prepare, PrepareHead, Trace, digest};
 use meridian_time::{Monotonic, Span, Timestamp};
 use smallvec::SmallVec;
 
-use super::packed::Subject;
-use super::pending::{FundsCheck, PendingTransfer, TransferView};
+use super::pending::{FundsCheck, PendingTransfer, TransferKey, TransferView};
 use crate::leader::escrow::Place;
 use crate::leader::outbox::Outbox;
 use crate::ledger::{Posting, PrepareNumber, Ring};
@@ -23,7 +22,7 @@ pub type Participants = SmallVec<[Participant; 2]>;
 
 pub struct Attempt {
     pub prepare: PrepareNumber,
-    pub subject: Subject,
+    pub transfer: TransferKey,
     pub place: Place,
     /// Our own Prepare's stamp, and the highest so far.
     pub stamp: Timestamp,
@@ -102,7 +101,7 @@ impl Attempts {
     #[inline(always)]
     pub fn insert(&mut self, serial: Serial, attempt: Attempt) -> &mut Attempt {
         if self.is_own(serial) {
-            self.own.insert(serial.sequence, attempt)
+            self.own.insert_anywhere(serial.sequence, attempt)
         } else {
             self.inherited.entry(serial).or_insert(attempt)
         }
@@ -143,19 +142,6 @@ impl Attempts {
         }
     }
 
-    /// Of the packed transfers.
-    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
-        self.own.iter().filter_map(|(_, attempt)| match attempt.subject {
-            Subject::Packed(packed) => Some(packed.caller.front),
-            Subject::Unpacked(_) => None,
-        })
-    }
-
-    #[inline]
-    pub fn prefetch(&self, serial: Serial) {
-        self.own.prefetch(serial.sequence);
-    }
-
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (Serial, &mut Attempt)> {
         let term = self.first.term;
         let own = self.own.iter_mut().map(move |(sequence, it)| (Serial { term, sequence }, it));
@@ -187,14 +173,14 @@ impl Attempt {
     #[inline(always)]
     pub fn new(
         prepare: PrepareNumber,
-        subject: Subject,
+        transfer: TransferKey,
         stamp: Timestamp,
         participants: Participants,
         now: Monotonic,
     ) -> Self {
         Self {
             prepare,
-            subject,
+            transfer,
             place: Place::default(),
             stamp,
             timestamp: stamp,
@@ -202,7 +188,7 @@ impl Attempt {
             opened_at: now,
             inherited: false,
             begun: false,
-            votes_missing: participants.len() as u16,
+            votes_missing: participants.iter().filter(|it| !it.prepared).count() as u16,
             payers_missing: participants.iter().filter(|it| it.is_payer_missing).count() as u16,
             depth: 0,
             is_careful: false,

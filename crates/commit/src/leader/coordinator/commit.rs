@@ -23,13 +23,12 @@ use meridian_protocol::wire::{
 use meridian_time::Timestamp;
 
 use super::attempt::{Attempt, Ending, Participant, Participants, participants};
-use super::packed::Subject;
-use super::pending::{FundsCheck, PendingTransfer, ToKey, TransferView};
+use super::pending::{FundsCheck, PendingTransfer, ToKey, TransferKey, TransferView};
 use super::{Coordinator, Leader, Leadership, RareAfterCommit};
 use crate::Context;
 use crate::leader::escrow::{Claimant, EscrowVerdict};
 use crate::leader::outbox::Outbox;
-use crate::ledger::{BodyPosition, DependencyState, PrepareNumber, Prepared, Record};
+use crate::ledger::{DependencyState, PrepareNumber, Prepared, Record};
 
 impl<B: Book> Leader<'_, B> {
     pub(crate) fn next_serial(&mut self) -> Serial {
@@ -47,7 +46,7 @@ impl<B: Book> Leader<'_, B> {
         underway: &TransferView,
         stamp: Timestamp,
         ruling: EscrowVerdict,
-        subject: impl FnOnce(BodyPosition) -> Subject,
+        key: TransferKey,
     ) -> bool {
         let participants = participants(underway.transfer, self.group(), self.ledger.sharding);
         if participants
@@ -56,17 +55,23 @@ impl<B: Book> Leader<'_, B> {
         {
             return false;
         } else if ruling == EscrowVerdict::Unbacked || underway.backing == FundsCheck::Wanted {
-            self.begin_trial(underway, stamp, participants, subject);
+            self.begin_trial(underway, stamp, participants, key);
             return true;
         }
         let (serial, now) = (self.next_serial(), self.lane.turn.now);
-        let body = self.leadership.batch.begin(serial, stamp, underway.postings, underway.transfer);
+        self.leadership.batch.begin(serial, stamp, underway.postings, underway.transfer);
         let prepare = self.leadership.await_prepare(stamp);
         let is_funded = !participants.iter().any(|it| it.is_payer_missing);
-        let mut claimant =
-            Claimant { prepare, stamp, age: underway.claim_request().age, is_funded, depth: 0 };
+        let mut claimant = Claimant {
+            prepare,
+            stamp,
+            age: underway.claim_request().age,
+            is_ours: true,
+            is_funded,
+            depth: 0,
+        };
         let place = self.claim(underway.postings, &mut claimant, ruling);
-        let attempt = Attempt::new(prepare, subject(body), stamp, participants, now);
+        let attempt = Attempt::new(prepare, key, stamp, participants, now);
         let attempt = self.leadership.coordinator.attempts.insert(serial, attempt);
         (attempt.depth, attempt.place) = (claimant.depth, place);
         // A credit whose debit then has to wait can be neither spent nor ruled out, and holds up
@@ -96,14 +101,14 @@ impl<B: Book> Leader<'_, B> {
         underway: &TransferView,
         stamp: Timestamp,
         mut asked: Participants,
-        subject: impl FnOnce(BodyPosition) -> Subject,
+        key: TransferKey,
     ) {
         self.lane.turn.counters.trials += 1;
         asked.iter_mut().for_each(|it| it.is_payer_missing = true);
         let serial = self.next_serial();
-        let body = self.leadership.batch.begin(serial, stamp, &[], underway.transfer);
+        self.leadership.batch.begin(serial, stamp, &[], underway.transfer);
         let (id, prepare) = (self.ledger.own(serial), self.leadership.await_prepare(stamp));
-        let attempt = Attempt::new(prepare, subject(body), stamp, asked, self.lane.turn.now);
+        let attempt = Attempt::new(prepare, key, stamp, asked, self.lane.turn.now);
         let attempt = self.leadership.coordinator.attempts.insert(serial, attempt);
         (attempt.is_trial, attempt.is_careful, attempt.is_harmless) = (true, true, true);
         attempt.send_prepares(
@@ -128,8 +133,7 @@ impl<B: Book> Leader<'_, B> {
             "P5: two attempts are open for {identity:?}"
         );
         let participants = participants(&transfer, self.group(), self.ledger.sharding);
-        let mut attempt =
-            Attempt::new(prepare, Subject::Unpacked(key), stamp, participants, self.lane.turn.now);
+        let mut attempt = Attempt::new(prepare, key, stamp, participants, self.lane.turn.now);
         // Any other attempt has the owner's own leg.
         (attempt.inherited, attempt.is_trial) = (true, postings.is_empty());
         self.leadership.coordinator.attempts.insert(serial, attempt);
@@ -142,12 +146,8 @@ impl<B: Book> Leader<'_, B> {
 
     #[inline]
     pub(crate) fn begun(&mut self, serial: Serial) {
-        let attempt = self
-            .leadership
-            .coordinator
-            .attempts
-            .get_mut(serial)
-            .expect("nothing ends before its Begin");
+        // It may be in a section, which only the ledger has unpacked.
+        let Some(attempt) = self.leadership.coordinator.attempts.get_mut(serial) else { return };
         attempt.begun = true;
         if attempt.has_all_votes()
             || self.ledger.state.rides.dependency_state(attempt.prepare) == DependencyState::Void
@@ -170,8 +170,7 @@ impl<B: Book> Leader<'_, B> {
                 {
                     return;
                 }
-                // Only an operation can be too late.
-                let Subject::Unpacked(key) = attempt.subject else { return self.commit(serial) };
+                let key = attempt.transfer;
                 let underway = &self.leadership.coordinator.transfers[key];
                 match underway.transfer.outcome_at(attempt.timestamp()) {
                     _ if !self.ledger.passes_parity(underway.is_intact()) => {}
@@ -190,12 +189,18 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(crate) fn count_all(&mut self, Batch { head, rows }: &Batch<Stamped>) {
-        for row in rows {
-            self.count_at(head.serial(row), head.from, Vote::Prepared(row.at), row.position);
+        let mut rest = &rows[..];
+        while let Some(row) = rest.first() {
+            let count = self.leadership.coordinator.sections.count(head.from, rest);
+            if count == 0 {
+                self.count_at(head.serial(row), head.from, Vote::Prepared(row.at), row.position);
+            }
+            rest = &rest[count.max(1)..];
         }
     }
 
     pub(crate) fn count(&mut self, serial: Serial, participant: GroupId, vote: Vote) {
+        self.unpack(serial);
         self.count_at(serial, participant, vote, 0);
     }
 
@@ -213,9 +218,7 @@ impl<B: Book> Leader<'_, B> {
             && std::mem::take(&mut attempt.participants[at].is_payer_missing)
         {
             attempt.payers_missing -= 1;
-            let Subject::Unpacked(key) = attempt.subject else {
-                unreachable!("a packed transfer has no payer elsewhere")
-            };
+            let key = attempt.transfer;
             let underway = self.leadership.coordinator.transfers.get_mut(key).expect("it is open");
             if let Vote::Claimed { since, depth, term } = vote {
                 self.lane.peers.routes.hear_term(participant, term);
@@ -281,7 +284,7 @@ impl<B: Book> Leader<'_, B> {
                 self.abort(serial, Ending::Lost);
             }
             Vote::Unbacked => {
-                let key = self.unpack(serial);
+                let key = attempt.transfer;
                 let underway = self.leadership.coordinator.transfers.get_mut(key);
                 underway.expect("it is open").backing = FundsCheck::Wanted;
                 self.abort(serial, Ending::Lost);
@@ -298,7 +301,8 @@ impl<B: Book> Leader<'_, B> {
     fn commit(&mut self, serial: Serial) {
         let attempt =
             self.leadership.coordinator.attempts.get(serial).expect("it has just committed");
-        let (&Attempt { prepare, subject, place, .. }, timestamp) = (attempt, attempt.timestamp());
+        let (&Attempt { prepare, transfer: key, place, .. }, timestamp) =
+            (attempt, attempt.timestamp());
         self.lane.turn.counters.inherited_commits += u64::from(attempt.inherited);
         for &Participant { group, position, .. } in &attempt.participants {
             if let Some(leader) = self.lane.route_for_result(group) {
@@ -310,23 +314,14 @@ impl<B: Book> Leader<'_, B> {
         self.post(prepare, timestamp);
         self.release(prepare, place, Some(timestamp));
         let answer = Answer::Outcome(Outcome::confirmed(timestamp));
-        match subject {
-            Subject::Packed(packed) => {
-                self.leadership.coordinator.transfers.remove_packed(packed.hash, serial.sequence);
-                self.answer_inline(packed.caller, timestamp, answer);
-            }
-            Subject::Unpacked(key) => {
-                let underway =
-                    self.leadership.coordinator.transfers.remove(key).expect("it has an attempt");
-                self.reply(underway, timestamp, answer);
-            }
-        }
+        let underway =
+            self.leadership.coordinator.transfers.remove(key).expect("it has an attempt");
+        self.reply(underway, timestamp, answer);
     }
 
     fn abort(&mut self, serial: Serial, ending: Ending) {
-        let key = self.unpack(serial);
         let attempt = self.leadership.coordinator.attempts.get_mut(serial).expect("it is open");
-        let underway = &self.leadership.coordinator.transfers[key];
+        let underway = &self.leadership.coordinator.transfers[attempt.transfer];
         if !self.ledger.passes_parity(underway.is_intact()) {
             return;
         }
@@ -367,7 +362,6 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(crate) fn aborted(&mut self, serial: Serial) {
-        let key = self.unpack(serial);
         let attempt = self
             .leadership
             .coordinator
@@ -376,7 +370,10 @@ impl<B: Book> Leader<'_, B> {
             .expect("it stays until its Abort commits");
         self.lane.turn.counters.inherited_aborts += u64::from(attempt.inherited);
         let Leadership { coordinator, escrow, reads, .. } = &mut *self.leadership;
-        let mut underway = coordinator.transfers.remove(key).expect("it has an attempt");
+        let mut underway =
+            coordinator.transfers.remove(attempt.transfer).expect("it has an attempt");
+        // A row of a section has yet to be given the age of an earlier request.
+        underway.since = coordinator.seniority.since(underway.transfer.identity, underway.since);
         escrow.release(attempt.claims(&underway), attempt.stamp, attempt.place, None);
         underway.postings.iter().for_each(|posting| reads.blocked.mark_wallet_dirty(posting.slot));
         for &Participant { group, .. } in &attempt.participants {
@@ -416,7 +413,8 @@ impl<B: Book> Leader<'_, B> {
             return self.tell_not_leading(from, None);
         }
         self.lane.peers.take_for_leader(self.lane.turn, participant, from);
-        if self.leadership.coordinator.attempts.get(serial).is_some() {
+        if self.leadership.coordinator.attempts.get(serial).is_some() || self.is_in_section(serial)
+        {
             return;
         }
         let Ok(committed) = self.ledger.commit_of(serial, identity) else {
@@ -439,6 +437,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(crate) fn sweep_attempts(&mut self) {
+        self.sweep_own_sections();
         let (mut unanswered, mut timed_out) = (vec![], vec![]);
         let open = self
             .leadership
@@ -482,10 +481,11 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn ask_again(&mut self, serial: Serial, participant: usize) {
-        let (key, id) = (self.unpack(serial), self.ledger.own(serial));
+        let id = self.ledger.own(serial);
         let Leadership { coordinator, term, .. } = &mut *self.leadership;
         let Coordinator { attempts, transfers, prepares, .. } = coordinator;
-        let (attempt, underway) = (attempts.get_mut(serial).expect("it is open"), &transfers[key]);
+        let attempt = attempts.get_mut(serial).expect("it is open");
+        let underway = &transfers[attempt.transfer];
         if !self.ledger.passes_parity(underway.is_intact()) || self.ledger.flaw().is_some() {
             return;
         }
@@ -500,7 +500,7 @@ impl<B: Book> Leader<'_, B> {
 impl Context<'_> {
     /// A leader that we cannot hear may have the Prepare, and its readers wait for the result. One that misses it will ask.
     #[inline(always)]
-    fn route_for_result(&mut self, group: GroupId) -> Option<Endpoint> {
+    pub(super) fn route_for_result(&mut self, group: GroupId) -> Option<Endpoint> {
         self.peers.route(self.turn, group).or_else(|| self.peers.routes.silent(group))
     }
 

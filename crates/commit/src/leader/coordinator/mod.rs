@@ -1,15 +1,17 @@
 //! The leader as the owner of transfers: it takes each from its [request](transfers) to its [commit].
+//! Plain ones go that way together, from their [intake] into [sections].
 
 mod attempt;
 mod commit;
-pub(super) mod packed;
+mod intake;
 mod pending;
+mod sections;
 mod transfers;
 mod wallet_check;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::Identity;
+use meridian_model::{Endpoint, Identity};
 use meridian_protocol::ports::{Book, Serial};
 use meridian_protocol::wire::{LedgerMessage, Stamped};
 use meridian_protocol::{Turn, timing};
@@ -21,12 +23,16 @@ use super::tables::Spares;
 use super::{Leader, Leadership, LookupError, RareAfterCommit};
 use crate::ledger::{Ledger, Posting};
 use attempt::{Attempts, Prepares};
+use intake::Intake;
 pub(super) use pending::PendingTransfer;
 use pending::Transfers;
+use sections::OwnSections;
 use wallet_check::PendingWalletCheck;
 
 pub struct Coordinator {
     next_sequence: u64,
+    pub intake: Intake,
+    pub sections: OwnSections,
     pub transfers: Transfers,
     spare_transfers: Spares<PendingTransfer>,
     pub attempts: Attempts,
@@ -50,6 +56,8 @@ impl Coordinator {
         let next_sequence = if logged.term == term { logged.sequence } else { 0 };
         Self {
             next_sequence,
+            intake: Intake::default(),
+            sections: OwnSections::default(),
             transfers: Transfers::new(turn.config.seed),
             spare_transfers: Spares::default(),
             attempts: Attempts::new(Serial { term, sequence: next_sequence }),
@@ -69,6 +77,18 @@ impl Coordinator {
 
     pub fn is_busy(&self) -> bool {
         self.attempts.len() + self.transfers.len() > 0
+    }
+
+    /// All that wait for an answer.
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        let untaken = self.intake.batches.iter().map(|it| it.0);
+        untaken.chain(self.sections.fronts()).chain(self.transfers.fronts())
+    }
+
+    #[inline]
+    pub fn tidy(&mut self) {
+        self.attempts.tidy();
+        self.sections.tidy();
     }
 
     /// `needed` is about the most transfers that there have lately been.

@@ -1,13 +1,13 @@
 //! The transfers that are under way at their owner's leader, by identity.
 //!
-//! Most begin an attempt as they arrive, and commit by it. Those stay [packed](super::packed), and have no [`PendingTransfer`].
+//! Most begin an attempt as they arrive, and commit by it. Those stay in their [sections](super::sections), and have no [`PendingTransfer`].
 
 use std::hash::BuildHasher;
 use std::ops::Index;
 
 use hashbrown::HashTable;
 use meridian_model::{
-    Currency, Endpoint, Few, GroupId, Identity, Invalid, Reason, Transfer, WalletId, prefetch,
+    Currency, Endpoint, Few, GroupId, Identity, Invalid, Reason, Transfer, WalletId,
 };
 use meridian_protocol::Caller;
 use meridian_protocol::ports::Serial;
@@ -191,7 +191,7 @@ pub struct TransferKey {
 pub struct Transfers {
     hasher: IdentityHash,
     table: HashTable<Box<PendingTransfer>>,
-    /// The hash of each packed one, and the sequence number of its attempt.
+    /// The hash of each that is in a section, and the sequence number of its attempt.
     packed: HashTable<(u64, u64)>,
 }
 
@@ -243,9 +243,13 @@ impl Transfers {
         self.table.find_mut(hash, |it| it.transfer.identity == identity).map(|it| &mut **it)
     }
 
-    /// It errs towards yes, if a packed transfer has the same hash.
+    /// It errs towards yes, if a transfer in a section has the same hash.
     pub fn contains_key(&self, identity: &Identity) -> bool {
-        let key = identity.to_key(self);
+        self.may_have(identity.to_key(self))
+    }
+
+    #[inline(always)]
+    pub fn may_have(&self, key: TransferKey) -> bool {
         self.get(key).is_some() || self.find_packed(key.hash).is_some()
     }
 
@@ -262,11 +266,6 @@ impl Transfers {
     #[inline]
     pub fn remove_packed(&mut self, hash: u64, sequence: u64) {
         self.packed.find_entry(hash, |it| it.1 == sequence).expect("it is packed").remove();
-    }
-
-    #[inline]
-    pub fn prefetch_packed(&self, hash: u64) {
-        self.packed.find(hash, |_| true).inspect(|&it| prefetch(it));
     }
 
     /// Its identity must not be here yet.

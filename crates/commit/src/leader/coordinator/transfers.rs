@@ -10,8 +10,7 @@ use meridian_protocol::wire::Answer;
 use meridian_protocol::{Caller, timing};
 use meridian_time::{Span, Timestamp};
 
-use super::packed::{PackedTransfer, Subject};
-use super::pending::{FundsCheck, PendingTransfer, RIDING_LOSSES_MAX, TransferView, Unplanned};
+use super::pending::{PendingTransfer, RIDING_LOSSES_MAX, Unplanned};
 use super::{Leader, LookupError, RareAfterCommit};
 use crate::Context;
 use crate::leader::escrow::{EscrowVerdict, Waiter};
@@ -25,7 +24,7 @@ const LOSSES_MAX: u8 = 16;
 
 impl<B: Book> Leader<'_, B> {
     pub(crate) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
-        if let Some(underway) = self.take_transfer(caller, stamp, None, transfer, true) {
+        if let Some(underway) = self.take_transfer(caller, stamp, None, transfer) {
             self.schedule_own(underway);
         }
     }
@@ -47,26 +46,27 @@ impl<B: Book> Leader<'_, B> {
         match second_clock.filter(|_| !self.ledger.state.rejections.any_since(stamp)) {
             None => self.answer(caller, stamp, Answer::NeedsWitness),
             second_clock => {
-                if let Some(underway) =
-                    self.take_transfer(caller, stamp, second_clock, transfer, true)
-                {
+                if let Some(underway) = self.take_transfer(caller, stamp, second_clock, transfer) {
                     self.schedule_own(underway);
                 }
             }
         }
     }
 
-    /// Returns it if it is yet to be scheduled. One that `is_alone` brings no joiners with it, and may begin at once.
+    /// Returns it if it is yet to be scheduled.
     fn take_transfer(
         &mut self,
         caller: Caller,
         stamp: Timestamp,
         second_clock: Option<GroupId>,
         transfer: &Transfer,
-        is_alone: bool,
     ) -> Option<Box<PendingTransfer>> {
         let (identity, is_hasty) = (transfer.identity, second_clock.is_some());
         let key = self.unpack_by_identity(&identity);
+        if self.ledger.flaw().is_some() {
+            self.answer(caller, stamp, Answer::NotLeader);
+            return None;
+        }
         if let Some(underway) = self.leadership.coordinator.transfers.get_mut(key) {
             if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
                 return None;
@@ -116,6 +116,7 @@ impl<B: Book> Leader<'_, B> {
             return None;
         }
         let since = self.leadership.coordinator.seniority.since(identity, stamp);
+        self.lane.turn.counters.unpacked += 1;
         let planned;
         let (transfer, forbidden) = if transfer.operation.is_some() {
             let unplanned = |why| {
@@ -155,22 +156,8 @@ impl<B: Book> Leader<'_, B> {
         let own_legs = transfer.legs.iter().filter(|leg| is_own(leg.wallet));
         let (plan, mut currency) = (transfer.plan_for(group, sharding), transfer.currency);
         match self.look_up(own_legs, plan.as_deref(), stamp, &mut currency) {
-            Ok(ref postings) => {
-                let (backing, losses) = (FundsCheck::of(transfer, postings), 0);
-                let view = TransferView {
-                    transfer,
-                    postings,
-                    stamp,
-                    since,
-                    second_clock,
-                    currency,
-                    backing,
-                    losses,
-                };
-                if is_alone && self.begin_packed(caller, key.hash, &view) {
-                    return None;
-                }
-                let (transfer, postings) = (transfer.clone(), postings.clone());
+            Ok(postings) => {
+                let transfer = transfer.clone();
                 let underway = PendingTransfer::new(key, Some(caller), stamp, transfer, postings);
                 let mut underway = self.leadership.coordinator.spare_transfers.boxed(underway);
                 underway.since = since;
@@ -194,30 +181,6 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         None
-    }
-
-    /// Returns false, with nothing done, unless the transfer can be claimed now and can stay [packed](super::packed).
-    #[inline(always)]
-    fn begin_packed(&mut self, caller: Caller, hash: u64, view: &TransferView) -> bool {
-        let (TransferView { stamp, second_clock, .. }, sequence) =
-            (*view, self.leadership.coordinator.next_sequence);
-        let subject =
-            |body| Subject::Packed(PackedTransfer { caller, stamp, second_clock, hash, body });
-        let has_begun = view.transfer.operation.is_none()
-            && (view.since, view.backing) == (stamp, FundsCheck::Shown)
-            && !self.leadership.lacks_disk_room
-            && self.check_groups_of(view.transfer)
-            && self.rule(view.claim_request()) == EscrowVerdict::Claim
-            && self.begin(
-                view,
-                self.leadership.stamp_above_floor(stamp),
-                EscrowVerdict::Claim,
-                subject,
-            );
-        if has_begun {
-            self.leadership.coordinator.transfers.insert_packed(hash, sequence);
-        }
-        has_begun
     }
 
     /// A decline that would be logged too far above its timestamp waits for a later one.
@@ -314,9 +277,7 @@ impl<B: Book> Leader<'_, B> {
                 return self.reply(underway, stamp, Answer::NeedsWitness);
             }
             ruling @ (EscrowVerdict::Claim | EscrowVerdict::Ride | EscrowVerdict::Unbacked) => {
-                if !self
-                    .begin(&underway.view(), stamp, ruling, |_| Subject::Unpacked(underway.key()))
-                {
+                if !self.begin(&underway.view(), stamp, ruling, underway.key()) {
                     return self.reply(underway, stamp, Answer::Again);
                 }
             }
@@ -528,7 +489,7 @@ impl<B: Book> Leader<'_, B> {
     ) {
         let mut joiners = requests.into_iter();
         while let Some((caller, stamp, transfer)) = joiners.next() {
-            if let Some(mut next) = self.take_transfer(caller, stamp, None, &transfer, false) {
+            if let Some(mut next) = self.take_transfer(caller, stamp, None, &transfer) {
                 (next.early_joiners, next.joiners) = (joiners.len(), joiners.collect());
                 if lacked_wallet && next.unplanned.is_none() && !next.are_wallets_checked {
                     return self.begin_wallet_check(next);

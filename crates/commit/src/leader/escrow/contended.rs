@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::{prefetch_beyond, prefetch_whole};
+use meridian_model::prefetch_beyond;
 use meridian_money::ActionKind;
 use meridian_protocol::ports::Slot;
 use meridian_time::Timestamp;
@@ -19,6 +19,7 @@ use crate::parity;
 pub struct Claim {
     pub stamp: Timestamp,
     pub age: Age,
+    pub is_ours: bool,
     pub is_open: bool,
     /// See [`Escrow::forgo`](super::Escrow::forgo).
     pub is_forgone: bool,
@@ -35,7 +36,8 @@ impl Claim {
     /// Of what judges money or a read. The rest only schedules.
     #[inline(always)]
     fn parity(&self) -> u8 {
-        let flags = u64::from(self.is_open) ^ u64::from(self.is_forgone) ^ self.kind as u64;
+        let flags =
+            u64::from(self.is_open ^ self.is_ours) ^ u64::from(self.is_forgone) ^ self.kind as u64;
         let amounts = (self.stamp.as_nanos() ^ self.change ^ self.spare) as u64;
         parity::of_words([amounts, self.prepare, flags])
     }
@@ -138,13 +140,6 @@ impl ContendedWallet {
         prefetch_beyond(self.claims.push_back_mut(claim), 8 * size_of::<Claim>());
         self.live_claims += 1;
         self.passed.wrapping_add(self.claims.len() as u32 - 1)
-    }
-
-    #[inline]
-    pub fn prefetch(&self, place: Place) {
-        self.claims
-            .get(place.claim.wrapping_sub(self.passed) as usize)
-            .inspect(|&it| prefetch_whole(it));
     }
 
     #[inline]
@@ -296,6 +291,7 @@ fn any_flipped_bit_of_a_claim_or_of_the_sums_is_met_before_it_changes_what_is_un
             let claim = Claim {
                 stamp,
                 age,
+                is_ours: false,
                 is_open,
                 is_forgone,
                 change,

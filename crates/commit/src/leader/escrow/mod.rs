@@ -25,7 +25,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use meridian_model::{Identity, Kind, Reason, WalletId, WalletStatus};
 use meridian_money::ActionKind;
-use meridian_protocol::ports::{Book, Slot};
+use meridian_protocol::ports::{Account, Book, Slot};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
@@ -100,6 +100,8 @@ pub struct Claimant {
     pub prepare: PrepareNumber,
     pub stamp: Timestamp,
     pub age: Age,
+    /// Whether this tenure began its attempt, so that nobody hears of its commit before it is posted here.
+    pub is_ours: bool,
     /// Whether debits may ride on its credits. All its own debits must have been claimed already.
     /// Then it is all but certain, and it can wait for no rider.
     pub is_funded: bool,
@@ -177,17 +179,6 @@ impl Escrow {
         self.wallets.prefetch(slot);
     }
 
-    /// For a claim that is about to be released.
-    #[inline]
-    pub fn prefetch_claim(&self, slot: Slot, place: Place) {
-        // Only a claim that was not its wallet's first has a number.
-        if place.claim == 0 {
-            self.wallets.prefetch(slot);
-        } else if let Some(Claims::Contended(contended)) = self.wallets.at_place(place.wallet) {
-            contended.prefetch(place);
-        }
-    }
-
     #[inline(always)]
     fn note(&self, is_intact: bool) {
         if !is_intact {
@@ -224,7 +215,11 @@ impl Escrow {
         at: Timestamp,
         horizon: impl Fn() -> Horizon,
     ) -> EscrowVerdict {
-        if claim_request.postings.iter().all(|&posting| self.is_unhindered(book, posting, at)) {
+        if claim_request
+            .postings
+            .iter()
+            .all(|&it| self.is_unhindered(book, book.account(it.slot), it, at))
+        {
             debug_assert_eq!(self.weigh(book, claim_request, at, horizon), EscrowVerdict::Claim);
             return EscrowVerdict::Claim;
         }
@@ -233,7 +228,13 @@ impl Escrow {
 
     /// Whether it is a plain posting that fits with ease, on a wallet where nothing else goes on.
     #[inline(always)]
-    fn is_unhindered(&self, book: &impl Book, posting: Posting, at: Timestamp) -> bool {
+    pub fn is_unhindered(
+        &self,
+        book: &impl Book,
+        account: Account,
+        posting: Posting,
+        at: Timestamp,
+    ) -> bool {
         let Posting { slot, change, kind } = posting;
         let undecided = match self.claims(slot) {
             Some(Claims::Contended(it)) if it.is_restricted() || it.drain.is_some() => {
@@ -243,7 +244,7 @@ impl Escrow {
             None => Undecided::default(),
         };
         let held = if change >= 0 { 0 } else { book.unspendable(slot, at) };
-        let wallet = book.account(slot).state(book.amendments(slot), held);
+        let wallet = account.state(book.amendments(slot), held);
         let funds = Funds::of(wallet, undecided);
         (kind, wallet.status) == (ActionKind::Post, WalletStatus::Open)
             && matches!(funds.fit(change), Fit::Fits)
@@ -372,13 +373,14 @@ impl Escrow {
     /// Its stamp is above that of every earlier claim.
     #[inline(always)]
     pub fn claim(&mut self, postings: &[Posting], by: Claimant) -> Place {
-        let (mut place, Claimant { prepare, stamp, age, is_funded, depth }) =
+        let (mut place, Claimant { prepare, stamp, age, is_ours, is_funded, depth }) =
             (Place::default(), by);
         for &Posting { slot, change, kind } in postings {
             let spare = if is_funded { change.max(0) } else { 0 };
             let claim = Claim {
                 stamp,
                 age,
+                is_ours,
                 is_open: true,
                 is_forgone: false,
                 change,

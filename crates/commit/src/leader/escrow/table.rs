@@ -54,12 +54,6 @@ impl<T> SlotTable<T> {
         self.find(slot).inspect(|&at| prefetch_whole(&self.places[at]));
     }
 
-    /// Whatever is there now.
-    #[inline]
-    pub fn at_place(&self, at: u32) -> Option<&T> {
-        self.places.get(at as usize)?.0.as_ref()
-    }
-
     /// With its place. If it is `None`, the caller must fill it.
     #[inline(always)]
     pub fn entry(&mut self, slot: Slot) -> (&mut Option<T>, u32) {

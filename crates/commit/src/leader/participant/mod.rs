@@ -1,12 +1,15 @@
 //! The leader as a participant in other groups' transfers: it [prepares] its legs, votes, and waits for the result.
+//! Plain credits go that way together, in [sections].
 
 mod full_wallets;
 mod prepares;
 mod recall;
 pub(super) mod remote_attempts;
+mod sections;
 
 use std::collections::{BTreeSet, VecDeque};
 
+use meridian_model::Endpoint;
 use meridian_protocol::wire::{AttemptId, LedgerMessage, Stamped};
 use meridian_time::Monotonic;
 
@@ -15,8 +18,10 @@ use super::{Leader, LookupError, RareAfterCommit};
 use crate::ledger::PrepareNumber;
 use recall::Search;
 use remote_attempts::RemoteAttempts;
+use sections::RemoteSections;
 
 pub struct Participant {
+    sections: RemoteSections,
     pub remote_attempts: RemoteAttempts,
     /// What this turn has for other groups.
     pub votes: Outbox<Stamped>,
@@ -33,6 +38,7 @@ impl Participant {
     /// `next` is the number of the tenure's first Prepare.
     pub fn new(now: Monotonic, next: PrepareNumber) -> Self {
         Self {
+            sections: RemoteSections::default(),
             remote_attempts: RemoteAttempts::new(now, next),
             votes: Outbox::new(LedgerMessage::Votes),
             searches: VecDeque::new(),
@@ -42,7 +48,32 @@ impl Participant {
         }
     }
 
+    /// How many remote attempts it has.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.remote_attempts.len() + self.sections.len()
+    }
+
     pub fn is_busy(&self) -> bool {
-        self.remote_attempts.len() > 0 || !self.searches.is_empty()
+        self.len() > 0 || !self.searches.is_empty()
+    }
+
+    /// All that wait for a vote.
+    pub fn coordinators(&self) -> impl Iterator<Item = Endpoint> {
+        self.remote_attempts.coordinators().chain(self.sections.coordinators())
+    }
+
+    #[inline]
+    pub fn tidy(&mut self) {
+        self.remote_attempts.tidy();
+        self.sections.tidy();
+    }
+
+    /// `needed` is about the most remote attempts that there have lately been.
+    pub fn shrink(&mut self, needed: usize) {
+        if self.len() == 0 {
+            self.remote_attempts.forget_newest();
+        }
+        self.remote_attempts.shrink(needed);
     }
 }

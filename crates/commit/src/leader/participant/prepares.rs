@@ -95,7 +95,7 @@ impl<B: Book> Leader<'_, B> {
                 self.ignore_late(from, attempt, term);
             }
             VoteState::Riding => {
-                if let Some(prepare) = self.leadership.participant.remote_attempts.find(attempt) {
+                if let Some(prepare) = self.find_remote(attempt) {
                     self.leadership.participant.remote_attempts.at(prepare).coordinator =
                         Some(from);
                 }
@@ -103,7 +103,7 @@ impl<B: Book> Leader<'_, B> {
             VoteState::Fenced => self.vote(from, attempt, Vote::Fenced),
             VoteState::Prepared(stamp) => {
                 self.lane.turn.counters.repeated_prepares += 1;
-                let open = self.leadership.participant.remote_attempts.find(attempt);
+                let open = self.find_remote(attempt);
                 self.vote_for(from, attempt, (open, stamp), asked);
             }
         }
@@ -141,12 +141,12 @@ impl<B: Book> Leader<'_, B> {
     #[inline(never)]
     fn is_new(&mut self, from: Endpoint, attempt: AttemptId) -> bool {
         self.is_unseen(from, attempt, None)
-            && self.leadership.participant.remote_attempts.find(attempt).is_none()
+            && self.find_remote(attempt).is_none()
             && !self.leadership.participant.remote_attempts.unprepared.contains_key(&attempt)
     }
 
     #[inline]
-    fn prepare(&mut self, from: Endpoint, head: &PrepareHead, prepare: &Prepare) {
+    pub(super) fn prepare(&mut self, from: Endpoint, head: &PrepareHead, prepare: &Prepare) {
         let attempt = head.attempt(prepare);
         // An owner that we await may have to [ask us again](crate::leader::repair::histories) what it has lost.
         if self.is_full_for_remote_attempts()
@@ -192,20 +192,25 @@ impl<B: Book> Leader<'_, B> {
     }
 
     #[inline]
-    fn witnessed_stamp(&self, from: Endpoint, prepare: &Prepare) -> Option<Timestamp> {
-        if !prepare.needs_clock {
-            return Some(prepare.stamp);
+    pub(super) fn witnessed_stamp(
+        &self,
+        from: Endpoint,
+        stamp: Timestamp,
+        needs_clock: bool,
+    ) -> Option<Timestamp> {
+        if !needs_clock {
+            return Some(stamp);
         }
         self.lane
             .order
-            .second_stamp(self.lane.turn, prepare.stamp)
+            .second_stamp(self.lane.turn, stamp)
             .filter(|_| self.lane.turn.is_other_machine(from.node))
     }
 
     /// A Prepare cannot be taken back, and blocks its wallets' reads for several of its owner's round trips.
     /// So one slow owner would set the pace for all who read a popular wallet.
     #[inline]
-    fn would_hold_up_reads(&self, owner: Endpoint, postings: &[Posting]) -> bool {
+    pub(super) fn would_hold_up_reads(&self, owner: Endpoint, postings: &[Posting]) -> bool {
         self.lane.peers.is_laggard(self.lane.turn, owner, self.lane.disk_wait)
             && postings.iter().any(|it| self.leadership.reads.wait_for(it.slot))
     }
@@ -223,7 +228,7 @@ impl<B: Book> Leader<'_, B> {
             return self.vote(from, attempt, Vote::Busy);
         }
         let claim_request = claim_request(prepare, postings);
-        let Some(stamp) = self.witnessed_stamp(from, prepare) else {
+        let Some(stamp) = self.witnessed_stamp(from, prepare.stamp, prepare.needs_clock) else {
             self.lane.turn.counters.hasty_refused += 1;
             return self.vote(from, attempt, Vote::Busy);
         };
@@ -250,8 +255,14 @@ impl<B: Book> Leader<'_, B> {
                     plan,
                 );
                 let prepare = self.leadership.await_prepare(stamp);
-                let mut claimant =
-                    Claimant { prepare, stamp, age: claim_request.age, is_funded, depth };
+                let mut claimant = Claimant {
+                    prepare,
+                    stamp,
+                    age: claim_request.age,
+                    is_ours: false,
+                    is_funded,
+                    depth,
+                };
                 let place = self.claim(postings, &mut claimant, ruling);
                 self.leadership
                     .participant
@@ -421,7 +432,7 @@ impl<B: Book> Leader<'_, B> {
         if needs_history {
             return self.recall(from, attempt, trace);
         }
-        let open = self.leadership.participant.remote_attempts.find(attempt);
+        let open = self.find_remote(attempt);
         if let Some(prepare) = open {
             let remote = self.leadership.participant.remote_attempts.at(prepare);
             remote.rare.get_or_insert_default().asked_about = Some(trace.digest);
@@ -455,19 +466,24 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(crate) fn commit_all(&mut self, Batch { head, rows }: &Batch<Stamped>) {
-        for row in rows {
-            let attempt = AttemptId { owner: head.from, serial: head.serial(row) };
-            if let Some(prepare) =
-                self.leadership.participant.remote_attempts.find_at(attempt, row.position)
-            {
-                self.resolve(prepare, Some(row.at));
+        let mut rest = &rows[..];
+        while let Some(row) = rest.first() {
+            let count = self.commit_remote_rows(head, rest);
+            if count == 0 {
+                let attempt = AttemptId { owner: head.from, serial: head.serial(row) };
+                let named = self.leadership.participant.remote_attempts.get(row.position);
+                let named = named.filter(|it| it.attempt == attempt).map(|_| row.position);
+                if let Some(prepare) = named.or_else(|| self.find_remote(attempt)) {
+                    self.resolve(prepare, Some(row.at));
+                }
             }
+            rest = &rest[count.max(1)..];
         }
     }
 
     /// The owner's group may have lost commits from before `lost_until`.
     pub(crate) fn abort_remote(&mut self, attempt: AttemptId, lost_until: Option<Timestamp>) {
-        if let Some(prepare) = self.leadership.participant.remote_attempts.find(attempt) {
+        if let Some(prepare) = self.find_remote(attempt) {
             lost_until.inspect(|&until| self.reconcile_if_in_doubt(prepare, until, false));
             self.resolve(prepare, None);
         } else {
@@ -536,6 +552,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// Asks after the results that are overdue.
     pub(crate) fn sweep_remote_attempts(&mut self) {
+        self.sweep_remote_sections();
         let (participant, lane) = (self.group(), &mut self.lane);
         let old = self.leadership.participant.remote_attempts.old(
             lane.turn.now,

@@ -40,7 +40,7 @@ impl<B: Book> Leader<'_, B> {
         let Some(slot) = self.ledger.book.find(trace.leg.wallet) else {
             return self.vote(to, attempt, Vote::Recalled(None));
         };
-        let open = self.leadership.participant.remote_attempts.find(attempt);
+        let open = self.find_remote(attempt);
         let (searches, until) = (&mut self.leadership.participant.searches, self.leadership.floor);
         if let Some(search) = searches.iter_mut().find(|it| it.attempt == attempt) {
             search.to = to;

@@ -121,10 +121,12 @@ impl RemoteAttempts {
         self.proposed.len() + self.unprepared.len()
     }
 
-    /// In the order of their numbers.
     #[inline(always)]
     pub fn insert(&mut self, prepare: PrepareNumber, remote: RemoteAttempt) {
-        self.proposed.insert(prepare, remote);
+        if prepare < self.indexed_below {
+            self.index.insert(remote.attempt, prepare);
+        }
+        self.proposed.insert_anywhere(prepare, remote);
     }
 
     #[inline]
@@ -138,11 +140,6 @@ impl RemoteAttempts {
     }
 
     #[inline]
-    pub fn prefetch(&self, prepare: PrepareNumber) {
-        self.proposed.prefetch(prepare);
-    }
-
-    #[inline]
     pub fn remove(&mut self, prepare: PrepareNumber) {
         if prepare < self.indexed_below {
             let attempt = self.at(prepare).attempt;
@@ -151,18 +148,17 @@ impl RemoteAttempts {
         self.proposed.remove(prepare);
     }
 
-    /// The number of the attempt's Prepare, which is probably `position`.
-    #[inline]
-    pub fn find_at(&mut self, attempt: AttemptId, position: u64) -> Option<PrepareNumber> {
-        let is_there = self.proposed.get(position).is_some_and(|it| it.attempt == attempt);
-        if is_there { Some(position) } else { self.find(attempt) }
-    }
-
+    /// It does not look into [sections](super::sections).
     #[inline(never)]
-    pub fn find(&mut self, attempt: AttemptId) -> Option<PrepareNumber> {
+    pub fn find_single(&mut self, attempt: AttemptId) -> Option<PrepareNumber> {
         let first = std::mem::replace(&mut self.indexed_below, self.proposed.next_number());
         self.index.extend(self.proposed.iter_from(first).map(|(number, it)| (it.attempt, number)));
         self.index.get(&attempt).copied()
+    }
+
+    #[inline]
+    pub fn newest(&self, owner: GroupId) -> Serial {
+        self.newest.get(&owner).copied().unwrap_or_default()
     }
 
     /// For attempts up to `highest`, which may be kept here. Returns the same bound for the earlier ones.
@@ -196,11 +192,12 @@ impl RemoteAttempts {
         self.proposed.tidy();
     }
 
-    pub fn shrink(&mut self, needed: usize) {
-        if self.len() == 0 {
-            self.newest.clear();
-        }
+    /// Only when no remote attempt is kept, here or in a section.
+    pub fn forget_newest(&mut self) {
+        self.newest.clear();
+    }
 
+    pub fn shrink(&mut self, needed: usize) {
         shrink_after_burst(&mut self.newest, needed);
         shrink_after_burst(&mut self.index, needed);
         shrink_after_burst(&mut self.unprepared, needed);
@@ -208,17 +205,14 @@ impl RemoteAttempts {
 }
 
 #[test]
-fn an_attempt_is_found_whatever_position_is_named_and_only_until_it_is_removed() {
+fn an_attempt_is_found_whenever_it_was_inserted_and_only_until_it_is_removed() {
     let attempt = |sequence| AttemptId { owner: 1, serial: Serial { term: 2, sequence } };
     let mut all = RemoteAttempts::new(Monotonic::ZERO, 0);
     (0..3).for_each(|it| all.insert(10 + 2 * it, RemoteAttempt::inherited(attempt(it))));
-    for position in [12, 10, 11, 0, u64::MAX] {
-        assert_eq!(all.find_at(attempt(1), position), Some(12));
-    }
+    assert_eq!(all.find_single(attempt(1)), Some(12));
     all.insert(15, RemoteAttempt::inherited(attempt(3)));
+    all.insert(11, RemoteAttempt::inherited(attempt(4)));
     all.remove(12);
-    assert_eq!(
-        [1, 2, 3, 4].map(|it| all.find_at(attempt(it), 12)),
-        [None, Some(14), Some(15), None]
-    );
+    let found = [1, 2, 3, 4, 5].map(|it| all.find_single(attempt(it)));
+    assert_eq!(found, [None, Some(14), Some(15), Some(11), None]);
 }

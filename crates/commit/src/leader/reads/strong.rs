@@ -193,14 +193,8 @@ impl<B: Book> Leader<'_, B> {
     /// The stamp of the wallet's last open Prepare up to `voted` that may have committed without our knowing.
     #[inline]
     pub(super) fn last_decided_elsewhere(&self, slot: Slot, voted: Timestamp) -> Option<Timestamp> {
-        let Leadership { escrow, participant, inherited_below, .. } = &*self.leadership;
-        let is_ours = |prepare| {
-            prepare >= *inherited_below && participant.remote_attempts.get(prepare).is_none()
-        };
-        let mut claims = escrow.claims_up_to(slot, voted).rev().zip(0..);
-        claims
-            .find(|(it, count)| *count == CLAIMS_SEARCHED || !is_ours(it.prepare))
-            .map(|it| it.0.stamp)
+        let mut claims = self.leadership.escrow.claims_up_to(slot, voted).rev().zip(0..);
+        claims.find(|(it, count)| *count == CLAIMS_SEARCHED || !it.is_ours).map(|it| it.0.stamp)
     }
 
     /// At or above `at`, the wallet's opening, and its commits that were prepared up to `voted`.

@@ -276,7 +276,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// Whether its safe time stands still only for want of a record. An open Prepare would hold it anyway.
     pub(crate) fn is_idle(&self) -> bool {
-        self.ledger.state.prepared.len() == 0
+        self.ledger.state.prepared.is_empty()
     }
 
     pub(super) fn has_usable_sums(&self) -> bool {

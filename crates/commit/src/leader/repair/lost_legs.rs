@@ -183,6 +183,6 @@ impl<B: Book> Leader<'_, B> {
         is_meant: impl Fn(&Body) -> bool,
     ) -> bool {
         let open = self.ledger.state.prepared.iter().map(|it| it.1);
-        !open.take_while(|it| it.stamp <= until).any(|it| is_meant(&it.body))
+        !open.take_while(|it| it.stamp <= until).any(|it| is_meant(&it.body()))
     }
 }

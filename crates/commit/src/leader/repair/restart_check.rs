@@ -71,6 +71,12 @@ impl<B: Book> Leader<'_, B> {
         are_checked
     }
 
+    /// Whether a transfer with a leg in that group may be decided.
+    pub(crate) fn is_checked(&self, peer: GroupId) -> bool {
+        !self.leadership.repair.restart_checks.is_unlogged
+            && self.ledger.state.agreement.unchecked.since(peer).is_none()
+    }
+
     #[cold]
     fn ask_for_check(&mut self, peer: GroupId, since: Serial) {
         let sent = self.leadership.repair.restart_checks.asked.get(&peer).copied();

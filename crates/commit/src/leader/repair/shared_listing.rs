@@ -148,8 +148,8 @@ impl<B: Book> Leader<'_, B> {
             self.ledger.state.prepared.iter().map(|it| it.1).take_while(|it| it.stamp <= came);
         let is_peers = |wallet| self.ledger.sharding.group_of(wallet) == peer;
         if open.any(|it| match it.attempt.owner == self.group() {
-            true => it.body.transfer().legs.iter().any(|leg| is_peers(leg.wallet)),
-            false => it.body.original().is_some_and(|it| is_peers(it.owner)),
+            true => it.body().transfer().legs.iter().any(|leg| is_peers(leg.wallet)),
+            false => it.body().original().is_some_and(|it| is_peers(it.owner)),
         }) {
             return None;
         }
