@@ -11,7 +11,7 @@ use meridian_model::Identity;
 use siphasher::sip::SipHasher13;
 
 /// The golden ratio.
-const MULTIPLIER: u128 = 0x9e37_79b9_7f4a_7c15;
+pub const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 pub type IdentityMap<V> = HashMap<Identity, V, IdentityHash>;
 /// For keys of a few bytes, such as slots. A caller picks among so few that a cheaper hash will do.
@@ -30,6 +30,29 @@ pub fn identity_map<V>(seed: u64) -> IdentityMap<V> {
 pub fn small_key_map<K, V>(seed: u64) -> SmallKeyMap<K, V> {
     // What timing may tell of this key must not tell the seed.
     HashMap::with_hasher(SmallKeyHash(SipHasher13::new_with_keys(seed, 1).finish()))
+}
+
+/// For the table that every transfer passes through, where SipHash took a tenth of the owner's work. A caller who
+/// does not know the keys can make neither product zero.
+#[derive(Clone, Copy)]
+pub struct QuickIdentityHash([u64; 4]);
+
+impl QuickIdentityHash {
+    pub fn new(seed: u64) -> Self {
+        Self([2, 3, 4, 5].map(|it| SipHasher13::new_with_keys(seed, it).finish()))
+    }
+
+    #[inline(always)]
+    pub fn of(&self, Identity { owner, id }: Identity) -> u64 {
+        let [a, b, c, d] = self.0;
+        folded_product(folded_product(id as u64 ^ a, (id >> 64) as u64 ^ b) ^ c, owner ^ d)
+    }
+}
+
+#[inline(always)]
+pub fn folded_product(one: u64, other: u64) -> u64 {
+    let product = u128::from(one) * u128::from(other);
+    product as u64 ^ (product >> 64) as u64
 }
 
 impl BuildHasher for IdentityHash {
@@ -56,8 +79,7 @@ impl Hasher for SmallKeyHash {
         for piece in bytes.chunks(8) {
             let mut word = [0; 8];
             word[..piece.len()].copy_from_slice(piece);
-            let product = u128::from(self.0 ^ u64::from_le_bytes(word)) * MULTIPLIER;
-            self.0 = product as u64 ^ (product >> 64) as u64;
+            self.0 = folded_product(self.0 ^ u64::from_le_bytes(word), MULTIPLIER);
         }
     }
 
@@ -78,6 +100,8 @@ fn keys_that_collide_under_a_public_hash_or_another_seed_are_spread() {
     });
     let public = crafted.clone().map(|it| rustc_hash::FxBuildHasher.hash_one(it));
     assert_eq!(public.collect::<BTreeSet<_>>().len(), 1);
+    let quick = crafted.clone().map(|it| QuickIdentityHash::new(1).of(it) % 4_096);
+    assert!(quick.collect::<BTreeSet<_>>().len() > 800);
     let keyed = crafted.map(|it| identity_map::<()>(1).hasher().hash_one(it) % 4_096);
     assert!(keyed.collect::<BTreeSet<_>>().len() > 800);
 

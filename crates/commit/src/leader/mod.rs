@@ -504,7 +504,7 @@ impl<B: Book> Leader<'_, B> {
     /// Before anything that was ruled is told or proposed.
     #[inline(always)]
     fn note_flips_in_escrow(&mut self) {
-        self.ledger.passes_parity(!self.leadership.escrow.has_met_flip.get());
+        self.ledger.passes_parity(!self.leadership.escrow.has_met_flip());
     }
 
     /// Commits go first, since a Prepare may spend what they pay.

@@ -142,7 +142,10 @@ impl<B: Book> Leader<'_, B> {
                 book.prefetch_decision(identity);
             }
         });
-        prefetch_together(|| next.for_each(|row| _ = book.prefetch_wallet(rows.owner(row), 1)));
+        prefetch_together(|| {
+            let slots = next.filter_map(|row| book.prefetch_wallet(rows.owner(row), 1));
+            slots.for_each(|slot| self.leadership.prefetch_claims(slot));
+        });
     }
 
     /// None, with nothing claimed, unless it has joined the draft.

@@ -2,7 +2,6 @@
 //!
 //! Most begin an attempt as they arrive, and commit by it. Those stay in their [sections](super::sections), and have no [`PendingTransfer`].
 
-use std::hash::BuildHasher;
 use std::ops::Index;
 
 use hashbrown::HashTable;
@@ -14,7 +13,7 @@ use meridian_protocol::ports::Serial;
 use meridian_time::{Span, Timestamp};
 
 use crate::leader::escrow::{Age, ClaimRequest};
-use crate::leader::hashing::IdentityHash;
+use crate::leader::hashing::QuickIdentityHash;
 use crate::ledger::{Posting, Record};
 use crate::parity;
 
@@ -180,7 +179,7 @@ impl PendingTransfer {
     }
 }
 
-/// An identity with its hash, which is dear and so is worked out only once.
+/// An identity with its hash, which is worked out only once.
 #[derive(Clone, Copy)]
 pub struct TransferKey {
     identity: Identity,
@@ -189,7 +188,7 @@ pub struct TransferKey {
 
 /// Its entries are only pointers, so that it stays in the cache.
 pub struct Transfers {
-    hasher: IdentityHash,
+    hasher: QuickIdentityHash,
     table: HashTable<Box<PendingTransfer>>,
     /// The hash of each that is in a section, and the sequence number of its attempt.
     packed: HashTable<(u64, u64)>,
@@ -210,7 +209,7 @@ impl ToKey for TransferKey {
 impl ToKey for &Identity {
     #[inline]
     fn to_key(self, transfers: &Transfers) -> TransferKey {
-        TransferKey { identity: *self, hash: transfers.hasher.hash_one(self) }
+        TransferKey { identity: *self, hash: transfers.hasher.of(*self) }
     }
 }
 
@@ -223,7 +222,11 @@ impl PendingTransfer {
 
 impl Transfers {
     pub fn new(seed: u64) -> Self {
-        Self { hasher: IdentityHash(seed), table: HashTable::new(), packed: HashTable::new() }
+        Self {
+            hasher: QuickIdentityHash::new(seed),
+            table: HashTable::new(),
+            packed: HashTable::new(),
+        }
     }
 
     #[inline]

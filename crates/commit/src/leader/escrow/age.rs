@@ -14,7 +14,7 @@ pub struct Age {
     /// choose their ids and keep an old age alive.
     pub(super) is_ordinary: bool,
     pub(super) since: Timestamp,
-    tie_break: u64,
+    pub(super) tie_break: u64,
 }
 
 impl Age {

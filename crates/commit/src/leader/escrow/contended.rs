@@ -1,4 +1,4 @@
-//! One wallet's claims and waiters, when it has more than a lone claim.
+//! One wallet's claims and waiters, unless it has only plain claims.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,7 +10,7 @@ use meridian_time::Timestamp;
 use super::lows::LowBalances;
 use super::operations::OperationClaims;
 use super::queue::Queue;
-use super::{Age, Draw, Place};
+use super::{Age, Claimant, Draw, Place};
 use crate::ledger::PrepareNumber;
 use crate::money::Undecided;
 use crate::parity;
@@ -33,6 +33,26 @@ pub struct Claim {
 }
 
 impl Claim {
+    #[inline(always)]
+    pub fn new(change: i64, kind: ActionKind, by: Claimant) -> Self {
+        let Claimant { prepare, stamp, age, is_ours, is_funded, depth } = by;
+        let (spare, is_open, is_forgone) = (if is_funded { change.max(0) } else { 0 }, true, false);
+        Self {
+            stamp,
+            age,
+            is_ours,
+            is_open,
+            is_forgone,
+            change,
+            kind,
+            prepare,
+            spare,
+            depth,
+            parity: 0,
+        }
+        .sealed()
+    }
+
     /// Of what judges money or a read. The rest only schedules.
     #[inline(always)]
     fn parity(&self) -> u8 {
@@ -144,7 +164,7 @@ impl ContendedWallet {
 
     #[inline]
     pub fn remove(&mut self, stamp: Timestamp, place: Place, committed: Option<Timestamp>) {
-        let mut at = place.claim.wrapping_sub(self.passed) as usize;
+        let mut at = place.0[0].wrapping_sub(self.passed) as usize;
         if self.claims.get(at).is_none_or(|claim| claim.stamp != stamp) {
             at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
         }
@@ -214,7 +234,7 @@ impl ContendedWallet {
     /// Makes an empty one fit for another wallet.
     pub fn reset(&mut self) {
         (self.spare_from, self.is_woken) = (Timestamp::ZERO, false);
-        (self.deepest, self.deepest_decided) = (0, 0);
+        (self.deepest, self.deepest_decided, self.drain) = (0, 0, None);
     }
 
     #[inline]

@@ -20,7 +20,6 @@ mod queue;
 mod table;
 mod waiting;
 
-use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 
 use meridian_model::{Identity, Kind, Reason, WalletId, WalletStatus};
@@ -30,16 +29,18 @@ use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::tables::{Spares, shrink_after_burst};
+use super::tables::shrink_after_burst;
 use crate::ledger::{Posting, PrepareNumber};
 use crate::money::{Fit, Funds, Undecided};
 pub use age::{Age, RetryAges};
 use contended::{Claim, ContendedWallet};
-use table::SlotTable;
+use table::{ClaimTable, Claims};
 
 /// How many riders may wait to be decided one after another. A chain grows at the pace of its
 /// quickest links and is decided at that of its slowest, and meanwhile nobody can be declined.
 const CHAIN_MAX: u32 = 20;
+/// A strong read looks at so many of a wallet's claims, and takes any older one for another group's.
+const CLAIMS_SEARCHED: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Waiter {
@@ -118,26 +119,22 @@ struct Draw {
     depth: u32,
 }
 
-/// Where a claim is likely to be, which spares the search for its wallet and among that wallet's claims.
+/// Where two of a Prepare's claims are likely to be, which spares the search among their wallets' others.
 #[derive(Clone, Copy, Default)]
-pub struct Place {
-    wallet: u32,
-    claim: u32,
-}
+pub struct Place([u32; 2]);
 
-/// Most wallets have one plain claim and no waiter, which needs no memory beyond the table's.
-enum Claims {
-    Lone(Claim),
-    Contended(Box<ContendedWallet>),
+impl Place {
+    #[inline(always)]
+    fn hint(&mut self, claim: u32) {
+        self.0 = [claim, self.0[0]];
+    }
 }
 
 pub struct Escrow {
     starving: Span,
-    wallets: SlotTable<Claims>,
+    wallets: ClaimTable,
     /// Those that may keep their low balances.
     with_lows: BTreeSet<Slot>,
-    /// Emptied ones. A popular wallet's contended state comes and goes with every batch.
-    spare_contended: Spares<ContendedWallet>,
     /// By the rider's stamp.
     draws: FxHashMap<Timestamp, Vec<Draw>>,
     /// Wallets with a queue, whose claims or waiters have changed.
@@ -146,22 +143,18 @@ pub struct Escrow {
     alarms: VecDeque<(Timestamp, Slot)>,
     /// The highest that has rung. None rings twice, so it stays overdue even if the clock goes back.
     pub rung: Timestamp,
-    /// Whether anything that was read has failed its [parity](crate::parity).
-    pub has_met_flip: Cell<bool>,
 }
 
 impl Escrow {
     pub fn new(starving: Span, seed: u64) -> Self {
         Self {
             starving,
-            wallets: SlotTable::new(seed),
+            wallets: ClaimTable::new(seed),
             with_lows: BTreeSet::new(),
-            spare_contended: Spares::default(),
             draws: FxHashMap::default(),
             woken: vec![],
             alarms: VecDeque::new(),
             rung: Timestamp::ZERO,
-            has_met_flip: Cell::new(false),
         }
     }
 
@@ -170,8 +163,6 @@ impl Escrow {
         self.forget_unwanted_lows();
         self.wallets.shrink(needed);
         shrink_after_burst(&mut self.draws, needed);
-        self.spare_contended.retain(|contended| contended.claims.capacity() <= 8 * needed.max(16));
-        self.spare_contended.shrink(needed);
     }
 
     #[inline]
@@ -179,31 +170,19 @@ impl Escrow {
         self.wallets.prefetch(slot);
     }
 
+    /// Whether anything that was read has failed its [parity](crate::parity).
     #[inline(always)]
-    fn note(&self, is_intact: bool) {
-        if !is_intact {
-            self.has_met_flip.set(true);
-        }
-    }
-
-    #[inline(always)]
-    fn claims(&self, slot: Slot) -> Option<&Claims> {
-        self.wallets.get(&slot).inspect(|claims| match claims {
-            Claims::Lone(claim) => self.note(claim.is_intact()),
-            Claims::Contended(contended) => self.note(contended.is_intact()),
-        })
+    pub fn has_met_flip(&self) -> bool {
+        self.wallets.has_met_flip.get()
     }
 
     #[cfg(feature = "sabotage")]
     pub fn flip_bit(&mut self, slot: Slot) {
-        match self.wallets.get_mut(&slot).expect("it has claims") {
-            Claims::Lone(claim) => claim.change ^= 32,
-            Claims::Contended(contended) => contended.debits ^= 64,
-        }
+        self.wallets.flip_bit(slot);
     }
 
     fn contended(&self, slot: Slot) -> Option<&ContendedWallet> {
-        self.claims(slot)?.contended()
+        self.wallets.get(slot)?.contended()
     }
 
     /// `at` is the stamp that a claim or a decline would get. Holds that expire before it count for nothing.
@@ -236,7 +215,7 @@ impl Escrow {
         at: Timestamp,
     ) -> bool {
         let Posting { slot, change, kind } = posting;
-        let undecided = match self.claims(slot) {
+        let undecided = match self.wallets.get(slot) {
             Some(Claims::Contended(it)) if it.is_restricted() || it.drain.is_some() => {
                 return false;
             }
@@ -261,7 +240,7 @@ impl Escrow {
     ) -> EscrowVerdict {
         let mut ruling = EscrowVerdict::Claim;
         for &posting @ Posting { slot, change, kind } in claim_request.postings {
-            let claims = self.claims(slot);
+            let claims = self.wallets.get(slot);
             let contended = claims.and_then(Claims::contended);
             let is_plain = kind == ActionKind::Post;
             let held = if is_plain && change >= 0 { 0 } else { book.unspendable(slot, at) };
@@ -329,7 +308,7 @@ impl Escrow {
         Posting { slot, change, .. }: Posting,
         at: Timestamp,
     ) -> bool {
-        funds(book, slot, at, self.claims(slot)).fit(change) == Fit::Short
+        funds(book, slot, at, self.wallets.get(slot)).fit(change) == Fit::Short
     }
 
     /// Covers a bid that was just ruled [`EscrowVerdict::Ride`]. Its claim, with this stamp, must follow
@@ -344,13 +323,13 @@ impl Escrow {
         for &Posting { slot, change, .. } in
             postings.iter().filter(|it| it.change < 0 && it.kind == ActionKind::Post)
         {
-            let Some(claims) = self.wallets.get_mut(&slot) else { continue };
+            let Some(claims) = self.wallets.get(slot) else { continue };
             // Riders that are void or inherited can take more than there is. Drawing for them too
             // would leave that money looking free once they are gone.
             let lacking =
                 -i128::from(change) - funds(book, slot, stamp, Some(claims)).least().max(0);
             if lacking > 0 {
-                claims.as_contended(&mut self.spare_contended).draw(slot, lacking, &mut draws);
+                self.wallets.contend(slot).draw(slot, lacking, &mut draws);
             }
         }
         // One credit may pay many of the wallets, and the record must not grow with both.
@@ -365,48 +344,33 @@ impl Escrow {
     /// Only a rider that was aborted has any still open.
     fn end_draws(&mut self, stamp: Timestamp) {
         for draw in &self.draws.remove(&stamp).unwrap_or_default() {
-            let claims = self.wallets.get_mut(&draw.slot).expect("the rider has a claim on it");
-            claims.as_contended(&mut self.spare_contended).call_off(draw);
+            self.wallets
+                .contended_mut(draw.slot)
+                .expect("the rider has a claim on it")
+                .call_off(draw);
         }
     }
 
     /// Its stamp is above that of every earlier claim.
     #[inline(always)]
     pub fn claim(&mut self, postings: &[Posting], by: Claimant) -> Place {
-        let (mut place, Claimant { prepare, stamp, age, is_ours, is_funded, depth }) =
-            (Place::default(), by);
-        for &Posting { slot, change, kind } in postings {
-            let spare = if is_funded { change.max(0) } else { 0 };
-            let claim = Claim {
-                stamp,
-                age,
-                is_ours,
-                is_open: true,
-                is_forgone: false,
-                change,
-                kind,
-                prepare,
-                spare,
-                depth,
-                parity: 0,
-            }
-            .sealed();
-            let entry;
-            (entry, place.wallet) = self.wallets.entry(slot);
-            match entry {
-                entry @ None if kind == ActionKind::Post => *entry = Some(Claims::Lone(claim)),
-                entry => {
-                    let claims = entry
-                        .get_or_insert_with(|| Claims::Contended(self.spare_contended.reused()));
-                    let contended = claims.as_contended(&mut self.spare_contended);
-                    place.claim = contended.add(claim);
-                    if spare > 0 || contended.queue.watched > 0 {
-                        contended.wake(slot, &mut self.woken);
-                    }
-                }
+        let mut place = Place::default();
+        for &posting @ Posting { slot, change, kind } in postings {
+            let is_plain = kind == ActionKind::Post && by.depth == 0;
+            if !is_plain || !self.wallets.add_plain(slot, change, &by, &mut place) {
+                place.hint(self.claim_contended(posting, by));
             }
         }
         place
+    }
+
+    #[inline(never)]
+    fn claim_contended(&mut self, Posting { slot, change, kind }: Posting, by: Claimant) -> u32 {
+        let (contended, claim) = (self.wallets.contend(slot), Claim::new(change, kind, by));
+        if claim.spare > 0 || contended.queue.watched > 0 {
+            contended.wake(slot, &mut self.woken);
+        }
+        contended.add(claim)
     }
 
     /// Frees the money of a claim whose Abort is in the batch. Whatever is ruled from now on is logged
@@ -414,11 +378,7 @@ impl Escrow {
     pub fn forgo(&mut self, postings: &[Posting], stamp: Timestamp) {
         self.end_draws(stamp);
         for &Posting { slot, .. } in postings {
-            let contended = self
-                .wallets
-                .get_mut(&slot)
-                .expect("it was claimed")
-                .as_contended(&mut self.spare_contended);
+            let contended = self.wallets.contend(slot);
             contended.forgo(stamp);
             contended.wake(slot, &mut self.woken);
         }
@@ -437,120 +397,127 @@ impl Escrow {
             self.end_draws(stamp);
         }
         for &Posting { slot, .. } in postings {
-            let freed = self.wallets.update(slot, place.wallet, |claims| match claims {
-                Claims::Lone(claim) => {
-                    *self.has_met_flip.get_mut() |= !claim.is_intact();
-                    assert!(
-                        claim.stamp == stamp || !claim.is_intact(),
-                        "released another attempt's claim"
-                    );
-                    true
-                }
-                Claims::Contended(contended) => {
-                    contended.remove(stamp, place, committed);
-                    contended.wake(slot, &mut self.woken);
-                    contended.is_empty()
-                }
-            });
-            if let Some(Claims::Contended(mut contended)) = freed {
-                contended.reset();
-                self.spare_contended.give_back(contended);
+            if !self.wallets.remove_plain(slot, stamp, place) {
+                self.release_contended(slot, stamp, place, committed);
             }
+        }
+    }
+
+    #[inline(never)]
+    fn release_contended(
+        &mut self,
+        slot: Slot,
+        stamp: Timestamp,
+        place: Place,
+        committed: Option<Timestamp>,
+    ) {
+        let contended = self.wallets.contended_mut(slot).expect("it has claims");
+        contended.remove(stamp, place, committed);
+        contended.wake(slot, &mut self.woken);
+        if contended.is_empty() {
+            self.wallets.remove_if_empty(slot);
         }
     }
 
     /// The stamp of the oldest undecided Prepare on this wallet.
     #[inline]
     pub fn oldest_claim(&self, slot: Slot) -> Option<Timestamp> {
-        let claims = self.claims(slot)?;
-        self.note(claims.contended().and_then(|it| it.claims.front()).is_none_or(Claim::is_intact));
+        let claims = self.wallets.get(slot)?;
+        self.wallets
+            .note(claims.contended().and_then(|it| it.claims.front()).is_none_or(Claim::is_intact));
         claims.oldest()
     }
 
     /// The wallet's undecided claims with stamps up to `at`, oldest first.
+    pub fn claims_up_to(&self, slot: Slot, at: Timestamp) -> impl Iterator<Item = Claim> {
+        let all = self.wallets.get(slot).into_iter().flat_map(Claims::all);
+        let checked = all.inspect(|it| self.wallets.note(it.is_intact()));
+        checked.take_while(move |it| it.stamp <= at).filter(|it| it.is_open)
+    }
+
+    /// A stamp up to `at` that none of the wallet's claims up to there is above, unless it [is ours](Claimant::is_ours).
+    /// None only if they all are.
     #[inline]
-    pub fn claims_up_to(
-        &self,
-        slot: Slot,
-        at: Timestamp,
-    ) -> impl DoubleEndedIterator<Item = &Claim> {
-        let (lone, many) = match self.claims(slot) {
-            None => (None, None),
-            Some(Claims::Lone(claim)) => (Some(claim).filter(|it| it.stamp <= at), None),
-            Some(Claims::Contended(it)) => {
-                (None, Some(it.claims.range(..it.claims.partition_point(|it| it.stamp <= at))))
+    pub fn bound_of_foreign_claims(&self, slot: Slot, at: Timestamp) -> Option<Timestamp> {
+        fn bound(
+            newest_first: impl Iterator<Item = (Timestamp, bool)>,
+            at: Timestamp,
+        ) -> Option<Timestamp> {
+            let mut counted = newest_first.zip(0..);
+            let last = counted.find(|&((stamp, is_ours), count)| {
+                count == CLAIMS_SEARCHED || stamp <= at && !is_ours
+            });
+            last.map(|((stamp, _), _)| stamp.min(at))
+        }
+        match self.wallets.get(slot)? {
+            Claims::Plain(it) => {
+                it.oldest_stamp().filter(|&it| it <= at).and_then(|_| bound(it.newest_first(), at))
             }
-        };
-        let all = lone.into_iter().chain(many.into_iter().flatten());
-        all.inspect(|it| self.note(it.is_intact())).filter(|it| it.is_open)
+            Claims::Contended(it) => {
+                let claims =
+                    it.claims.range(..it.claims.partition_point(|it| it.stamp <= at)).rev();
+                let open =
+                    claims.inspect(|it| self.wallets.note(it.is_intact())).filter(|it| it.is_open);
+                bound(open.map(|it| (it.stamp, it.is_ours)), at)
+            }
+        }
     }
 }
 
 #[inline(always)]
-fn funds(book: &impl Book, slot: Slot, at: Timestamp, claims: Option<&Claims>) -> Funds {
+fn funds(book: &impl Book, slot: Slot, at: Timestamp, claims: Option<Claims>) -> Funds {
     Funds::of(
         crate::money::wallet_of(book, slot, at),
         claims.map_or_else(Undecided::default, Claims::undecided),
     )
 }
 
-impl Claims {
+impl<'a> Claims<'a> {
     #[inline]
-    fn contended(&self) -> Option<&ContendedWallet> {
+    fn contended(self) -> Option<&'a ContendedWallet> {
         if let Self::Contended(contended) = self { Some(contended) } else { None }
     }
 
-    #[inline]
-    fn as_contended(&mut self, spares: &mut Spares<ContendedWallet>) -> &mut ContendedWallet {
-        if let Self::Lone(claim) = *self {
-            let mut contended = spares.reused();
-            contended.add(claim);
-            *self = Self::Contended(contended);
-        }
-        let Self::Contended(contended) = self else { unreachable!("it was just made so") };
-        contended
+    /// Oldest first, with some that have been released.
+    fn all(self) -> impl Iterator<Item = Claim> {
+        let plain = if let Self::Plain(plain) = self { Some(plain.oldest_first()) } else { None };
+        let contended = self.contended().into_iter().flat_map(|it| it.claims.iter().copied());
+        plain.into_iter().flatten().chain(contended)
     }
 
-    #[inline]
-    fn undecided(&self) -> Undecided {
+    fn open(self) -> impl Iterator<Item = Claim> {
+        self.all().filter(|it| it.is_open)
+    }
+
+    #[inline(always)]
+    fn undecided(self) -> Undecided {
         match self {
-            &Self::Lone(Claim { change, .. }) => {
-                Undecided { debits: -i128::from(change.min(0)), credits: change.max(0).into() }
-            }
+            Self::Plain(plain) => plain.undecided(),
             Self::Contended(contended) => contended.undecided(),
         }
     }
 
     /// What riders may still take of the credits.
-    #[inline]
-    fn spare(&self) -> i128 {
-        match self {
-            Self::Lone(claim) => claim.spare.into(),
-            Self::Contended(contended) => contended.spare,
-        }
+    fn spare(self) -> i128 {
+        self.contended()
+            .map_or_else(|| self.open().map(|it| i128::from(it.spare)).sum(), |it| it.spare)
     }
 
-    #[inline]
-    fn oldest(&self) -> Option<Timestamp> {
+    #[inline(always)]
+    fn oldest(self) -> Option<Timestamp> {
         match self {
-            Self::Lone(claim) => Some(claim.stamp),
+            Self::Plain(plain) => plain.oldest_stamp(),
             Self::Contended(contended) => contended.claims.front().map(|claim| claim.stamp),
         }
     }
 
-    #[inline]
-    fn is_moving(&self, horizon: Horizon) -> bool {
-        let chain = match self {
-            Self::Lone(claim) => claim.depth,
-            Self::Contended(contended) => contended.chain(),
-        };
-        chain < CHAIN_MAX && self.oldest().is_some_and(|oldest| oldest >= horizon.lately)
+    fn is_moving(self, horizon: Horizon) -> bool {
+        self.contended().is_none_or(|it| it.chain() < CHAIN_MAX)
+            && self.oldest().is_some_and(|oldest| oldest >= horizon.lately)
     }
 
-    fn lets_wait(&self, age: Age) -> bool {
-        match self {
-            Self::Lone(claim) => age < claim.age,
-            Self::Contended(contended) => contended.lets_wait()(age),
-        }
+    fn lets_wait(self, age: Age) -> bool {
+        self.contended()
+            .map_or_else(|| self.open().all(|it| age < it.age), |it| it.lets_wait()(age))
     }
 }

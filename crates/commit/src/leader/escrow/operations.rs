@@ -71,21 +71,18 @@ impl Override {
         }
     }
 
-    fn waits_for_any(self, wallet: WalletState, claims: &Claims) -> bool {
-        let waits_for = |it: &Claim| {
+    fn waits_for_any(self, wallet: WalletState, claims: Claims) -> bool {
+        let waits_for = |it: Claim| {
             let others = claims.whole_debits() + i128::from(it.change.min(0));
-            it.is_open && (it.kind.amends() || self.waits_for(wallet, others, it.kind, it.change))
+            it.kind.amends() || self.waits_for(wallet, others, it.kind, it.change)
         };
-        match claims {
-            Claims::Lone(claim) => waits_for(claim),
-            Claims::Contended(contended) => contended.claims.iter().any(waits_for),
-        }
+        claims.open().any(waits_for)
     }
 }
 
-impl Claims {
+impl Claims<'_> {
     /// Riders count in full, whatever they have drawn from credits.
-    fn whole_debits(&self) -> i128 {
+    fn whole_debits(self) -> i128 {
         self.contended().map_or(self.undecided().debits, |contended| contended.debits)
     }
 }
@@ -95,7 +92,7 @@ impl Claims {
 pub(super) fn rule(
     (id, wallet): (WalletId, WalletState),
     posting @ Posting { slot, change, kind }: Posting,
-    claims: Option<&Claims>,
+    claims: Option<Claims>,
     ClaimRequest { age, kind: operation, .. }: ClaimRequest,
 ) -> Option<EscrowVerdict> {
     let contended = claims.and_then(Claims::contended);

@@ -20,7 +20,7 @@ use super::contended::Drain;
 use super::lows::LowBalances;
 use super::operations::Override;
 use super::queue::{Queued, Turn};
-use super::{Age, CHAIN_MAX, ClaimRequest, Claims, Escrow, Horizon, Waiter};
+use super::{Age, CHAIN_MAX, ClaimRequest, Escrow, Horizon, Waiter};
 use crate::ledger::Posting;
 use crate::money::Funds;
 
@@ -40,7 +40,7 @@ impl Escrow {
     }
 
     pub fn lets_wait(&self, slot: Slot, age: Age) -> bool {
-        self.wallets.get(&slot).is_none_or(|claims| claims.lets_wait(age))
+        self.wallets.get(slot).is_none_or(|claims| claims.lets_wait(age))
     }
 
     pub fn park(
@@ -52,9 +52,7 @@ impl Escrow {
     ) {
         let ClaimRequest { kind, age, stamp, may_ride, is_watched, .. } = claim_request;
         for posting @ Posting { slot, change, .. } in debits(claim_request.postings) {
-            let empty = || Claims::Contended(self.spare_contended.reused());
-            let claims = self.wallets.entry(slot).0.get_or_insert_with(empty);
-            let contended = claims.as_contended(&mut self.spare_contended);
+            let contended = self.wallets.contend(slot);
             let (amount, overrides) = (-i128::from(change), Override::of(posting, kind));
             let queued = Queued { came, stamp, amount, overrides, may_ride, is_watched };
             contended.queue.insert((age, waiter), queued);
@@ -76,7 +74,7 @@ impl Escrow {
     pub fn ring_alarms(&mut self, horizon: Horizon) {
         while let Some((stamp, slot)) = self.alarms.pop_front_if(|it| it.0 <= horizon.overdue) {
             self.rung = self.rung.max(stamp);
-            if let Some(Claims::Contended(contended)) = self.wallets.get_mut(&slot) {
+            if let Some(contended) = self.wallets.contended_mut(slot) {
                 contended.wake(slot, &mut self.woken);
             }
         }
@@ -84,12 +82,11 @@ impl Escrow {
 
     pub fn unpark(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
         for Posting { slot, .. } in debits(postings) {
-            let claims = self.wallets.get_mut(&slot).expect("it was parked");
-            let contended = claims.as_contended(&mut self.spare_contended);
+            let contended = self.wallets.contended_mut(slot).expect("it was parked");
             contended.queue.remove((age, waiter));
             contended.wake(slot, &mut self.woken);
             if contended.is_empty() {
-                self.wallets.remove(&slot);
+                self.wallets.remove_if_empty(slot);
             } else if contended.queue.oldest_first().next().is_none() {
                 contended.drain = None;
             }
@@ -106,7 +103,7 @@ impl Escrow {
         (now, time): (Monotonic, Timestamp),
         counters: &mut Counters,
     ) {
-        let Some(Claims::Contended(contended)) = self.wallets.get_mut(&slot) else { return };
+        let Some(contended) = self.wallets.contended_mut(slot) else { return };
         contended.is_woken = false;
         let Some(((age, _), first)) = contended.queue.oldest_first().next() else { return };
         counters.chains_cut += u64::from(contended.chain() >= CHAIN_MAX);
@@ -132,7 +129,7 @@ impl Escrow {
         horizon: Horizon,
         after: Option<Turn>,
     ) -> Option<Turn> {
-        let claims = self.wallets.get(&slot)?;
+        let claims = self.wallets.get(slot)?;
         let contended = claims.contended().filter(|contended| !contended.is_in_order())?;
         let spare = if claims.is_moving(horizon) { contended.spare } else { 0 };
         contended.queue.next_within(Funds::of(wallet, contended.undecided()).least(), spare, after)
@@ -146,7 +143,7 @@ impl Escrow {
         floor: Timestamp,
         horizon: Horizon,
     ) -> Vec<Waiter> {
-        let Some(Claims::Contended(contended)) = self.wallets.get_mut(&slot) else { return vec![] };
+        let Some(contended) = self.wallets.contended_mut(slot) else { return vec![] };
         let funds = Funds::of(wallet, contended.undecided());
         let most = funds.most();
         let mut short: Vec<_> =
@@ -179,7 +176,7 @@ impl Escrow {
     /// Lows outlast their queue for a while, since those who lost may be on their way back to it.
     pub(super) fn forget_unwanted_lows(&mut self) {
         self.with_lows.retain(|slot| {
-            let Some(Claims::Contended(contended)) = self.wallets.get_mut(slot) else {
+            let Some(contended) = self.wallets.contended_mut(*slot) else {
                 return false;
             };
             if contended.queue.is_empty() {
@@ -187,7 +184,7 @@ impl Escrow {
             }
             let has_lows = contended.lows.is_some();
             if contended.is_empty() {
-                self.wallets.remove(slot);
+                self.wallets.remove_if_empty(*slot);
             }
             has_lows
         });
@@ -195,7 +192,7 @@ impl Escrow {
 
     /// All who have been parked since before `moment`.
     pub fn parked_before(&self, moment: Monotonic) -> BTreeSet<Waiter> {
-        let crowds = self.wallets.values().filter_map(Claims::contended);
+        let crowds = self.wallets.all_contended();
         let parked = crowds.flat_map(|contended| contended.queue.all());
         parked.filter(|(_, queued)| queued.came < moment).map(|(turn, _)| turn.1).collect()
     }

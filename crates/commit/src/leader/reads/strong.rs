@@ -28,8 +28,6 @@ use crate::ledger::PrepareNumber;
 
 /// They gather for as long as one Prepare stays open.
 const STEPS_MAX: usize = 4_096;
-/// A read looks at so many of a wallet's claims, and takes any older one for another group's.
-const CLAIMS_SEARCHED: usize = 16;
 
 /// What a strong read must still wait for.
 #[derive(Clone, Copy)]
@@ -190,11 +188,10 @@ impl<B: Book> Leader<'_, B> {
         last.map_or(self.ledger.state.closed, |it| it.2)
     }
 
-    /// The stamp of the wallet's last open Prepare up to `voted` that may have committed without our knowing.
+    /// At or above the stamp of the wallet's last open Prepare up to `voted` that may have committed without our knowing.
     #[inline]
     pub(super) fn last_decided_elsewhere(&self, slot: Slot, voted: Timestamp) -> Option<Timestamp> {
-        let mut claims = self.leadership.escrow.claims_up_to(slot, voted).rev().zip(0..);
-        claims.find(|(it, count)| *count == CLAIMS_SEARCHED || !it.is_ours).map(|it| it.0.stamp)
+        self.leadership.escrow.bound_of_foreign_claims(slot, voted)
     }
 
     /// At or above `at`, the wallet's opening, and its commits that were prepared up to `voted`.
