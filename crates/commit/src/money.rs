@@ -1,7 +1,7 @@
 //! The rules of money, applied to the accounts of a book.
 
 use meridian_model::WalletState;
-pub use meridian_money::{Fit, Funds, Undecided, fits_any_terms};
+pub use meridian_money::{Fit, Funds, Undecided};
 use meridian_protocol::ports::{Book, Slot};
 use meridian_protocol::sizes::OPEN_PREPARES_MAX;
 use meridian_time::Timestamp;

@@ -124,8 +124,8 @@ impl<B: Book> Leader<'_, B> {
         let (slot, account) = self.ledger.find_at(wallet, requested).ok()?;
         let (posting, holds) = (Posting::plain(slot, change), account.terms.currency);
         let is_unhindered =
-            || self.leadership.escrow.is_unhindered(&self.ledger.book, account, posting, stamp);
-        (*currency.get_or_insert(holds) == holds && is_unhindered()).then_some(posting)
+            self.leadership.escrow.is_unhindered(&self.ledger.book, account, posting, stamp);
+        (*currency.get_or_insert(holds) == holds && is_unhindered).then_some(posting)
     }
 
     /// Frees the claims of a Prepare that the ledger still has.

@@ -249,25 +249,33 @@ impl Agreement {
     }
 }
 
-/// Adds the legs of one commit to the sums. That is done for a Commit in the log, and not for a posting ahead
+/// What the legs of one commit add to the sums. That is done for a Commit in the log, and not for a posting ahead
 /// of it, so that every replica has the same sums.
-pub(super) struct Summing<'a> {
-    pairs: &'a mut FxHashMap<GroupId, Pair>,
-    second: Second,
+pub(super) struct Summing {
+    pub second: Second,
     commit: u64,
 }
 
-impl<'a> Summing<'a> {
+impl Summing {
     #[inline(always)]
-    pub fn of(agreement: &'a mut Agreement, position: Position) -> Self {
-        let second = second_at_or_above(position.timestamp);
-        Self { pairs: &mut agreement.pairs, second, commit: commit_hash(position) }
+    pub fn of(position: Position) -> Self {
+        Self { second: second_at_or_above(position.timestamp), commit: commit_hash(position) }
     }
 
     /// For a leg that one of us posts for the other's transfer.
     #[inline(always)]
-    pub fn add(&mut self, peer: GroupId, change: i64) {
-        self.pairs.entry(peer).or_default().add(self.second, leg_hash(self.commit, change));
+    pub fn hash_of(&self, change: i64) -> u64 {
+        leg_hash(self.commit, change)
+    }
+}
+
+impl Agreement {
+    #[inline(always)]
+    pub(super) fn add_to_sum(&mut self, peer: GroupId, second: Second, hash: u64) {
+        match self.pairs.get_mut(&peer) {
+            Some(pair) => pair.add(second, hash),
+            None => self.pairs.entry(peer).or_default().add(second, hash),
+        }
     }
 }
 

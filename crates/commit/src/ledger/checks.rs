@@ -7,7 +7,7 @@ use meridian_model::packing::Unpacker;
 use meridian_model::{Leg, WalletState};
 use meridian_protocol::ports::Rule;
 
-use crate::money::{self, Fit, Funds, Undecided};
+use crate::money::{Fit, Funds, Undecided};
 
 /// Why this replica cannot be trusted. Its peers may be sound, so it is replaced from them.
 pub type Flaw = &'static str;
@@ -20,16 +20,8 @@ pub(super) fn require(is_true: bool, otherwise: Flaw) -> Result<(), Flaw> {
 /// The rule that a posting would break. Postings come out of the order of their timestamps, but
 /// each is prepared only if it fits whichever undecided ones come before it, and a rider comes after
 /// its credits. So the balance is in range after every one.
-#[inline(always)]
-pub(super) fn broken_by_posting(
-    balance: i64,
-    change: i64,
-    wallet: impl Fn() -> WalletState,
-) -> Option<Rule> {
-    if money::fits_any_terms(balance, change) {
-        return None;
-    }
-    match Funds::of(wallet(), Undecided::default()).fit(change) {
+pub(super) fn broken_by_posting(wallet: WalletState, change: i64) -> Option<Rule> {
+    match Funds::of(wallet, Undecided::default()).fit(change) {
         Fit::Fits => None,
         Fit::Overflows | Fit::MayOverflow => Some(Rule::NoOverflow),
         Fit::Short | Fit::Undecided { .. } => Some(Rule::NoOverdraft),
@@ -44,8 +36,6 @@ pub(super) struct Legs<'a> {
 }
 
 impl<'a> Legs<'a> {
-    pub const NONE: Self = Self { input: Unpacker(&[]), left: 0, sum: 0 };
-
     #[inline(always)]
     pub fn of(content: &'a [u8]) -> Self {
         let mut input = Unpacker(content);
@@ -58,11 +48,10 @@ impl<'a> Legs<'a> {
         self.input.leg().inspect(|leg| self.sum += i128::from(leg.change))
     }
 
-    /// Whether this is among the legs that are left. It shows `each` that it passes.
+    /// Whether this is among the legs that are left.
     #[inline(always)]
-    pub fn skip_to(&mut self, wanted: Leg, mut each: impl FnMut(Leg)) -> bool {
+    pub fn skip_to(&mut self, wanted: Leg) -> bool {
         while let Some(leg) = self.next() {
-            each(leg);
             if leg == wanted {
                 return true;
             }
@@ -71,10 +60,8 @@ impl<'a> Legs<'a> {
     }
 
     #[inline(always)]
-    pub fn sum_to_zero(&mut self, mut each: impl FnMut(Leg)) -> bool {
-        while let Some(leg) = self.next() {
-            each(leg);
-        }
+    pub fn sum_to_zero(&mut self) -> bool {
+        while self.next().is_some() {}
         self.sum == 0
     }
 
@@ -88,7 +75,7 @@ impl<'a> Legs<'a> {
 fn a_posting_may_reach_either_limit_and_not_pass_it() {
     let (currency, status) = (meridian_model::Currency(*b"EUR"), Default::default());
     let wallet = |posted| WalletState { currency, posted, held: 0, overdraft_limit: 5, status };
-    let broken = |balance, change| broken_by_posting(balance, change, || wallet(balance));
+    let broken = |balance, change| broken_by_posting(wallet(balance), change);
     assert_eq!([broken(1, -6), broken(1, -7)], [None, Some(Rule::NoOverdraft)]);
     assert_eq!([broken(1, i64::MAX - 1), broken(1, i64::MAX)], [None, Some(Rule::NoOverflow)]);
     assert_eq!(broken(-9, 1), None, "an overdrawn wallet may be paid");

@@ -106,6 +106,7 @@ impl Digests {
         first..self.wallets.min(first.saturating_add(SEGMENT_WALLETS))
     }
 
+    #[inline(always)]
     pub(super) fn has(&self, slot: Slot) -> bool {
         slot < self.wallets
     }
@@ -128,6 +129,7 @@ impl Digests {
     }
 }
 
+#[inline(always)]
 pub(super) fn segment_of(slot: Slot) -> usize {
     (slot / SEGMENT_WALLETS) as usize
 }

@@ -121,9 +121,23 @@ impl OpenPrepares {
 
     /// Its section and row, if it is in one.
     #[inline]
-    pub(super) fn place_of(&self, number: PrepareNumber) -> Option<(usize, usize)> {
+    fn place_of(&self, number: PrepareNumber) -> Option<(usize, usize)> {
         let at = self.sections.partition_point(|it| it.first <= number).checked_sub(1)?;
         Some((at, self.sections[at].row_of(number)?))
+    }
+
+    /// If the first of these commits is of a section's row: that section, and all up to the first that is not of its rows.
+    #[inline(always)]
+    pub(super) fn run_at_start_of<'a, T>(
+        &self,
+        commits: &'a [(PrepareNumber, T)],
+    ) -> Option<(usize, &'a [(PrepareNumber, T)])> {
+        let (at, _) = self.place_of(commits.first()?.0)?;
+        let section = &self.sections[at];
+        Some((
+            at,
+            &commits[..commits.iter().take_while(|it| section.row_of(it.0).is_some()).count()],
+        ))
     }
 
     #[inline(always)]

@@ -5,11 +5,10 @@ use meridian_model::{
     Action, Draw, DrawNote, GroupId, Identity, Leg, Position, Sharding, Step, Transfer, WalletId,
     WalletState, prefetch_together,
 };
-use meridian_money::ActionKind;
+use meridian_money::{ActionKind, fits_any_terms};
 use meridian_protocol::ports::{
-    Account, Book, Breach, PackedDecision, Rule, Slot, Tally, TallyKey,
+    Account, Book, Breach, PackedDecision, Rule, Serial, Slot, Tally, TallyKey,
 };
-use meridian_protocol::wire::AttemptId;
 use meridian_time::Timestamp;
 
 use super::agreement::{Agreement, Summing};
@@ -99,36 +98,10 @@ fn may_pass_limit(content: &[u8], wallet: WalletId) -> bool {
         .is_some_and(|plan| ActionKind::of(plan.action_on(wallet), 0).may_pass_limit())
 }
 
-#[cold]
-fn add_tallies(
-    book: &mut impl Book,
-    digests: &mut Digests,
-    (position, content): (Position, &[u8]),
-    is_old: bool,
-) {
-    for (key, amount) in tallies_of(book, position, content, is_old) {
-        digests.tally(key, amount);
-        book.add_to_tally(key, amount, position.timestamp);
-    }
-}
-
 /// So many Commits are fetched into the cache together.
 const COMMITS_AT_ONCE: usize = 64;
 
-/// A Prepare that has committed, wherever it lies.
-struct Committed<'a, P> {
-    number: PrepareNumber,
-    attempt: AttemptId,
-    stamp: Timestamp,
-    position: Position,
-    /// The timestamp at which it has been posted ahead of the log.
-    earlier: Option<Timestamp>,
-    postings: P,
-    /// And the same with the bytes behind it.
-    content: (&'a [u8], &'a [u8]),
-}
-
-/// The parts of a ledger that a commit writes to.
+/// The parts of a ledger that a commit writes to. Its steps serve a Prepare in a section and a single one alike.
 struct Poster<'a, B> {
     group: GroupId,
     sharding: Sharding,
@@ -138,99 +111,189 @@ struct Poster<'a, B> {
     breach: &'a mut Option<Breach>,
 }
 
+/// Returns whether the commit is yet to be posted. It has been posted ahead of the log at `earlier`, if at all.
+#[inline(always)]
+fn is_unposted(
+    stamp: Timestamp,
+    earlier: Option<Timestamp>,
+    timestamp: Timestamp,
+) -> Result<bool, Flaw> {
+    require(earlier.is_none_or(|it| it == timestamp), "an attempt commits at two timestamps")?;
+    require(timestamp >= stamp, "an attempt commits below its Prepare")?;
+    Ok(earlier.is_none())
+}
+
 impl<B: Book> Poster<'_, B> {
-    /// Posts a commit, unless that has been done. If its record `IS_LOGGED`, it is also added to the sums.
+    /// Returns the leg that it was.
     #[inline(always)]
-    fn post<const IS_LOGGED: bool>(
+    fn post(&mut self, position: Position, posting: Posting, content: &[u8]) -> Result<Leg, Flaw> {
+        let Posting { slot, change, .. } = posting;
+        require(self.digests.has(slot), "its log posts to a wallet that it never opened")?;
+        let Account { wallet, balance, .. } = self.book.account(slot);
+        self.book.post(slot, position, change);
+        self.digests.post(wallet, balance, position, posting);
+        if !fits_any_terms(balance, change) {
+            self.check_amount(position.timestamp, posting, balance, content)?;
+        }
+        Ok(Leg { wallet, change })
+    }
+
+    /// `balance` is from before the posting.
+    #[inline(never)]
+    fn check_amount(
         &mut self,
-        committed: Committed<impl Iterator<Item = Posting>>,
+        at: Timestamp,
+        posting: Posting,
+        balance: i64,
+        content: &[u8],
     ) -> Result<(), Flaw> {
-        let Committed { number, attempt, stamp, position, earlier, postings, content } = committed;
-        let (Position { timestamp, identity }, (content, padded)) = (position, content);
-        require(earlier.is_none_or(|it| it == timestamp), "an attempt commits at two timestamps")?;
-        require(timestamp >= stamp, "an attempt commits below its Prepare")?;
-        let &mut Self { group, sharding, ref mut book, ref mut digests, .. } = self;
-        let (is_own, is_new) = (attempt.owner == group, earlier.is_none());
-        let mut summing = IS_LOGGED.then(|| Summing::of(self.agreement, position));
-        let mut sum = |peer, change| {
-            if let Some(summing) = summing.as_mut().filter(|_| peer != group) {
-                summing.add(peer, change);
-            }
-        };
-        let peer_of = |leg: Leg| match IS_LOGGED && leg.wallet != identity.owner {
-            true => sharding.group_of(leg.wallet),
-            false => group,
-        };
-        let (mut legs, mut broken) = (if is_own { Legs::of(padded) } else { Legs::NONE }, None);
-        for posting @ Posting { slot, change, .. } in postings {
-            sum(attempt.owner, change);
-            if !is_new {
-                continue;
-            }
-            require(digests.has(slot), "its log posts to a wallet that it never opened")?;
-            let Account { wallet, balance, .. } = book.account(slot);
-            book.post(slot, position, change);
-            digests.post(wallet, balance, position, posting);
-            let state = || WalletState {
-                posted: balance,
-                ..book.account(slot).state(book.amendments(slot), 0)
-            };
-            let is_stray =
-                is_own && !legs.skip_to(Leg { wallet, change }, |it| sum(peer_of(it), it.change));
-            let by_amount = checks::broken_by_posting(balance, change, state)
-                .filter(|&rule| rule != Rule::NoOverdraft || !may_pass_limit(content, wallet));
-            if let Some(rule) = is_stray.then_some(Rule::BalancedLegs).or(by_amount) {
-                broken.get_or_insert((rule, wallet, slot));
-            }
+        let (Posting { slot, change, .. }, account) = (posting, self.book.account(posting.slot));
+        let state = WalletState { posted: balance, ..account.state(self.book.amendments(slot), 0) };
+        match checks::broken_by_posting(state, change) {
+            Some(Rule::NoOverdraft) if may_pass_limit(content, account.wallet) => Ok(()),
+            Some(rule) => self.note_breach(Breach { rule, wallet: account.wallet, timestamp: at }),
+            None => Ok(()),
         }
-        if is_own && !legs.sum_to_zero(|it| sum(peer_of(it), it.change)) {
-            broken.get_or_insert((Rule::BalancedLegs, identity.owner, 0));
-        }
-        if !is_new {
-            return Ok(());
-        }
-        if is_own {
-            let decision = PackedDecision::confirmed(position, attempt.serial, content);
-            digests.decide(&decision);
-            book.decide_packed(&decision);
-        }
-        if !content.is_empty() && (!is_own || legs.rest().may_have_plan()) {
-            let is_old = self.agreement.repairs.is_old(number);
-            add_tallies(*book, digests, (position, content), is_old);
-        }
-        if let Some((rule, wallet, slot)) = broken.filter(|_| self.breach.is_none()) {
+    }
+
+    #[cold]
+    fn note_breach(&mut self, breach: Breach) -> Result<(), Flaw> {
+        if self.breach.is_none() {
             // A wrong balance in this book would look the same, and is this replica's fault alone.
-            digests.check_segment(*book, digest::segment_of(slot))?;
-            *self.breach = Some(Breach { rule, wallet, timestamp });
+            let slot = self.book.find(breach.wallet).unwrap_or(0);
+            self.digests.check_segment(self.book, digest::segment_of(slot))?;
+            *self.breach = Some(breach);
         }
         Ok(())
     }
 
-    /// Posts the first of the commits for as long as they are of the section's rows. Returns how many those were.
+    /// For a transfer of our own, whose `content` comes with the bytes behind it too. Returns whether it may have a plan.
+    #[inline(always)]
+    fn post_own(
+        &mut self,
+        position @ Position { timestamp, identity }: Position,
+        serial: Serial,
+        postings: impl Iterator<Item = Posting>,
+        (content, padded): (&[u8], &[u8]),
+    ) -> Result<bool, Flaw> {
+        let (mut legs, rule) = (Legs::of(padded), Rule::BalancedLegs);
+        for posting in postings {
+            let leg @ Leg { wallet, .. } = self.post(position, posting, content)?;
+            if !legs.skip_to(leg) {
+                self.note_breach(Breach { rule, wallet, timestamp })?;
+            }
+        }
+        if !legs.sum_to_zero() {
+            self.note_breach(Breach { rule, wallet: identity.owner, timestamp })?;
+        }
+        let decision = PackedDecision::confirmed(position, serial, content);
+        self.digests.decide(&decision);
+        self.book.decide_packed(&decision);
+        Ok(legs.rest().may_have_plan())
+    }
+
+    /// For a commit of our own that is in the log.
+    #[inline(always)]
+    fn sum_own(&mut self, position: Position, padded: &[u8]) {
+        let (mut legs, summing) = (Legs::of(padded), Summing::of(position));
+        while let Some(Leg { wallet, change }) = legs.next() {
+            if wallet != position.identity.owner
+                && let peer = self.sharding.group_of(wallet)
+                && peer != self.group
+            {
+                self.agreement.add_to_sum(peer, summing.second, summing.hash_of(change));
+            }
+        }
+    }
+
+    /// The same for another group's.
+    #[inline(always)]
+    fn sum_remote(
+        &mut self,
+        owner: GroupId,
+        position: Position,
+        postings: impl Iterator<Item = Posting>,
+    ) {
+        let summing = Summing::of(position);
+        for Posting { change, .. } in postings {
+            self.agreement.add_to_sum(owner, summing.second, summing.hash_of(change));
+        }
+    }
+
+    #[cold]
+    fn add_tallies(&mut self, number: PrepareNumber, position: Position, content: &[u8]) {
+        let is_old = self.agreement.repairs.is_old(number);
+        for (key, amount) in tallies_of(self.book, position, content, is_old) {
+            self.digests.tally(key, amount);
+            self.book.add_to_tally(key, amount, position.timestamp);
+        }
+    }
+
+    /// Each of these passes over a section's rows does one thing, so that its loop keeps all that it needs in registers.
     #[inline(always)]
     fn post_rows<const IS_LOGGED: bool>(
         &mut self,
         section: &mut OpenSection,
         commits: &[(PrepareNumber, Timestamp)],
-    ) -> Result<usize, Flaw> {
-        for (count, &(number, timestamp)) in commits.iter().enumerate() {
-            let Some(row) = section.row_of(number) else { return Ok(count) };
-            let OpenSection { head, rows, .. } = &*section;
-            self.post::<IS_LOGGED>(Committed {
-                number,
-                attempt: head.attempt(rows, row),
-                stamp: head.stamp_of(row),
-                position: Position { timestamp, identity: rows.identity(row) },
-                earlier: section.committed(row),
-                postings: postings_of(rows, row),
-                content: rows.content(row),
-            })?;
-            match IS_LOGGED {
-                true => section.remove(row),
-                false => section.set_committed(row, timestamp),
+    ) -> Result<(), Flaw> {
+        let is_own = section.head.owner == self.group;
+        match is_own {
+            true => self.post_unposted::<true>(section, commits)?,
+            false => self.post_unposted::<false>(section, commits)?,
+        }
+        if IS_LOGGED {
+            match is_own {
+                true => self.sum_rows::<true>(section, commits),
+                false => self.sum_rows::<false>(section, commits),
+            }
+            for &(number, _) in commits {
+                section.remove(section.row_of(number).ok_or(NOT_OPEN)?);
             }
         }
-        Ok(commits.len())
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn post_unposted<const IS_OWN: bool>(
+        &mut self,
+        section: &mut OpenSection,
+        commits: &[(PrepareNumber, Timestamp)],
+    ) -> Result<(), Flaw> {
+        for &(number, timestamp) in commits {
+            let (row, OpenSection { head, rows, .. }) =
+                ((number - section.first) as usize, &*section);
+            if !is_unposted(head.stamp_of(row), section.committed(row), timestamp)? {
+                continue;
+            }
+            let position = Position { timestamp, identity: rows.identity(row) };
+            if !IS_OWN {
+                for posting in postings_of(rows, row) {
+                    self.post(position, posting, &[])?;
+                }
+            } else if let (serial, content) = (head.attempt(rows, row).serial, rows.content(row))
+                && self.post_own(position, serial, postings_of(rows, row), content)?
+            {
+                self.add_tallies(number, position, content.0);
+            }
+            section.set_committed(row, timestamp);
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn sum_rows<const IS_OWN: bool>(
+        &mut self,
+        OpenSection { first, head, rows, .. }: &OpenSection,
+        commits: &[(PrepareNumber, Timestamp)],
+    ) {
+        for &(number, timestamp) in commits {
+            let row = (number - first) as usize;
+            let position = Position { timestamp, identity: rows.identity(row) };
+            match IS_OWN {
+                true => self.sum_own(position, rows.content(row).1),
+                false => self.sum_remote(head.owner, position, postings_of(rows, row)),
+            }
+        }
     }
 }
 
@@ -242,23 +305,26 @@ impl<B: Book> Ledger<B> {
         (Poster { group, sharding, book, digests, agreement, breach }, prepared)
     }
 
-    /// If their records `IS_LOGGED`, their Prepares are forgotten.
+    /// If their records `IS_LOGGED`, they are also added to the sums, and their Prepares are forgotten.
     #[inline(never)]
     pub(super) fn post_in_order<const IS_LOGGED: bool>(
         &mut self,
         commits: &[(PrepareNumber, Timestamp)],
     ) -> Result<(), Flaw> {
-        // The section that was last found intact.
-        let mut checked = None;
-        for mut rest in commits.chunks(COMMITS_AT_ONCE) {
-            self.prefetch_wallets(rest);
-            while let [(number, timestamp), ..] = *rest {
-                let count = match self.state.prepared.place_of(number) {
-                    Some((at, _)) => self.post_from_section::<IS_LOGGED>(at, rest, &mut checked)?,
-                    None => self.post_single::<IS_LOGGED>(number, timestamp).map(|()| 1)?,
-                };
-                rest = &rest[count..];
+        // The section that was last found intact, and how many commits have had their wallets fetched.
+        let (mut checked, mut done, mut fetched) = (None, 0, 0);
+        while done < commits.len() {
+            if done == fetched {
+                fetched = commits.len().min(done + COMMITS_AT_ONCE);
+                prefetch_together(|| self.prefetch_wallets(&commits[done..fetched]));
             }
+            let next = &commits[done..fetched];
+            done += match self.state.prepared.run_at_start_of(next) {
+                Some((at, run)) => self
+                    .post_from_section::<IS_LOGGED>(at, run, &mut checked)
+                    .map(|()| run.len())?,
+                None => self.post_single::<IS_LOGGED>(next[0].0, next[0].1).map(|()| 1)?,
+            };
         }
         Ok(())
     }
@@ -269,9 +335,9 @@ impl<B: Book> Ledger<B> {
         at: usize,
         commits: &[(PrepareNumber, Timestamp)],
         checked: &mut Option<PrepareNumber>,
-    ) -> Result<usize, Flaw> {
+    ) -> Result<(), Flaw> {
         let (mut poster, prepared) = self.poster();
-        let count = prepared.change_section(at, |section| {
+        prepared.change_section(at, |section| {
             require(
                 checked.replace(section.first) == Some(section.first) || section.is_intact(),
                 FLIPPED,
@@ -279,11 +345,11 @@ impl<B: Book> Ledger<B> {
             poster.post_rows::<IS_LOGGED>(section, commits)
         })?;
         if !self.state.rides.is_empty() {
-            for &(number, timestamp) in &commits[..count] {
+            for &(number, timestamp) in commits {
                 self.state.decided(self.group, number, Some(timestamp))?;
             }
         }
-        Ok(count)
+        Ok(())
     }
 
     #[inline(never)]
@@ -295,46 +361,54 @@ impl<B: Book> Ledger<B> {
         let (mut poster, open) = self.poster();
         let prepared = open.get_mut(number).ok_or(NOT_OPEN)?;
         require(prepared.is_intact(), FLIPPED)?;
-        let &mut Prepared { attempt, stamp, ref body, committed: earlier } = prepared;
+        let &mut Prepared { attempt, stamp, ref body, committed } = prepared;
+        let (is_new, is_own) =
+            (is_unposted(stamp, committed, timestamp)?, attempt.owner == poster.group);
         let position = Position { timestamp, identity: body.identity() };
-        let (postings, content) = (body.iter_postings(), body.content(|_| {}));
-        poster.post::<IS_LOGGED>(Committed {
-            number,
-            attempt,
-            stamp,
-            position,
-            earlier,
-            postings,
-            content,
-        })?;
+        let (postings, content) = (|| body.iter_postings(), body.content(|_| {}));
+        if is_new {
+            let may_have_plan = match is_own {
+                true => poster.post_own(position, attempt.serial, postings(), content)?,
+                false => postings()
+                    .try_for_each(|it| poster.post(position, it, content.0).map(drop))
+                    .map(|()| true)?,
+            };
+            if may_have_plan && !content.0.is_empty() {
+                poster.add_tallies(number, position, content.0);
+            }
+        }
         if IS_LOGGED {
+            match is_own {
+                true => poster.sum_own(position, content.1),
+                false => poster.sum_remote(attempt.owner, position, postings()),
+            }
             open.remove(number);
         } else {
             prepared.committed = Some(timestamp);
             prepared.seal();
         }
-        match earlier {
-            None => self.state.decided(self.group, number, Some(timestamp)),
-            Some(_) => Ok(()),
-        }
+        if is_new { self.state.decided(self.group, number, Some(timestamp)) } else { Ok(()) }
     }
 
     #[inline(always)]
-    fn prefetch_wallets(&self, commits: &[(PrepareNumber, Timestamp)]) {
-        let (open, mut last) = (&self.state.prepared, None::<&OpenSection>);
-        prefetch_together(|| {
-            for &(number, _) in commits {
-                let place = last.and_then(|it| Some((it, it.row_of(number)?)));
-                let search = || open.place_of(number).map(|(at, row)| (open.section(at), row));
-                if let Some((section, row)) = place.or_else(search) {
-                    let rows = &last.insert(section).rows;
-                    if section.committed(row).is_none() {
-                        rows.postings(row).for_each(|it| self.book.prefetch(rows.slot(it)));
+    fn prefetch_wallets(&self, mut commits: &[(PrepareNumber, Timestamp)]) {
+        let open = &self.state.prepared;
+        while let [(number, _), rest @ ..] = commits {
+            let Some((at, run)) = open.run_at_start_of(commits) else {
+                let single = open.get(*number).filter(|it| it.committed.is_none());
+                single.inspect(|it| it.body.for_each_posting(|it| self.book.prefetch(it.slot)));
+                commits = rest;
+                continue;
+            };
+            let section @ OpenSection { first, rows, .. } = open.section(at);
+            if section.committed((number - first) as usize).is_none() {
+                for &(number, _) in run {
+                    for posting in rows.postings((number - first) as usize) {
+                        self.book.prefetch(rows.slot(posting));
                     }
-                } else if let Some(single) = open.get(number).filter(|it| it.committed.is_none()) {
-                    single.body.for_each_posting(|posting| self.book.prefetch(posting.slot));
                 }
             }
-        });
+            commits = &commits[run.len()..];
+        }
     }
 }

@@ -444,13 +444,15 @@ impl ClaimTable {
         self.spares.shrink(needed);
     }
 
-    /// In the sum of its debits.
+    /// In its one claim, or else in the sum of its debits.
     #[cfg(feature = "sabotage")]
     pub fn flip_bit(&mut self, slot: Slot) {
         let at = self.find(slot);
+        let Entry { oldest, newest, .. } = self.entries[at];
         match self.contended_mut(slot) {
             Some(contended) => contended.debits ^= 64,
-            None => self.entries[at].debits ^= 32,
+            None if oldest == newest => self.claims[oldest as usize].change ^= 32,
+            None => self.entries[at].debits ^= 64,
         }
     }
 }

@@ -112,11 +112,14 @@ impl<B: Book> Leader<'_, B> {
                 (credits[0], states.len());
             let stamp = stamp + Span::from_nanos(row as i64);
             postings.clear();
-            let fits = credits.iter().all(|it| {
-                let posting = self.unhindered(it.leg, (requested, stamp), &mut Some(currency));
-                posting.map(|it| postings.push(it)).is_some()
-            });
-            if !fits
+            for credit in credits {
+                if let Some(posting) =
+                    self.unhindered(credit.leg, (requested, stamp), &mut Some(currency))
+                {
+                    postings.push(posting);
+                }
+            }
+            if postings.len() < credits.len()
                 || is_laggard && self.would_hold_up_reads(from, &postings)
                 || self.lane.turn.unpacks_at_random()
             {
