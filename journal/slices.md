@@ -38,3 +38,24 @@ The meter's network is too quick for any read to move up, so it does not show th
 | One record of admission for a batch | Each read counts against its own slowest group, so the loop over rows stays. With the last token's share kept at hand, it is about 80 instructions a row. |
 
 The table by which calls shared a question is gone. Wide reads, and reads of the past, are calls as before.
+
+## Transfers
+
+A plain transfer of up to 16 legs is checked where it lies in the stream's columns, and goes to its lane as a row (`model/src/small.rs`). The lane packs it into the turn's section for its owner's group (`engine/src/front/transfers.rs`).
+A section has one stamp and one place at the gate. A row takes one cache line where a call took six, and its outcome leaves without a call. Hasty and witnessed transfers have separate sections.
+Any other answer unpacks that row alone, into the call that it would have been. In `peak` that is 3.7%: the hasty ones that are to be declined. A section that has had no answer is sent again whole, so it waits for a new leader as columns.
+
+| change | instructions | gain |
+|---|---|---|
+| Sections as far as the owner's leader, which unpacks every row and answers each singly | 48,101 | 0.6% |
+
+**By itself it gains next to nothing.** The leader spends on unpacking what the front has saved. It is what lets the leader work by section.
+Admitting and packing still take about 700 instructions for a transfer and 600 for a read, where the plan had 150 or so. That is a row at a time through the clock, the deadline, the window and the groups of its wallets.
+
+| option | why not |
+|---|---|
+| Name a row by its section and its place, as a slice's wallets are | A row that is unpacked must keep its id, since a leader remembers by it what it has rejected. And a late outcome would have 10 bits less to tell it from a new call's. |
+| Give a section the latest deadline of its rows | A leader could start a row after its own. With the earliest, an expired section is only unpacked. |
+| Unpack a row that has to wait for the clocks | At light loads that is every row. |
+
+One fault was found by reading. When one row expired before its section had a stamp, the others were unpacked and lost their place in the line for a witness.
