@@ -7,7 +7,7 @@ use meridian_model::{
 };
 use meridian_money::{ActionKind, fits_any_terms};
 use meridian_protocol::ports::{
-    Account, Book, Breach, PackedDecision, Rule, Serial, Slot, Tally, TallyKey,
+    Book, Breach, PackedDecision, Posted, Rule, Serial, Slot, Tally, TallyKey,
 };
 use meridian_time::Timestamp;
 
@@ -129,8 +129,7 @@ impl<B: Book> Poster<'_, B> {
     fn post(&mut self, position: Position, posting: Posting, content: &[u8]) -> Result<Leg, Flaw> {
         let Posting { slot, change, .. } = posting;
         require(self.digests.has(slot), "its log posts to a wallet that it never opened")?;
-        let Account { wallet, balance, .. } = self.book.account(slot);
-        self.book.post(slot, position, change);
+        let Posted { wallet, balance } = self.book.post(slot, position, change);
         self.digests.post(wallet, balance, position, posting);
         if !fits_any_terms(balance, change) {
             self.check_amount(position.timestamp, posting, balance, content)?;
