@@ -55,7 +55,8 @@ Admitting and packing still take about 700 instructions for a transfer and 600 f
 | option | why not |
 |---|---|
 | Name a row by its section and its place, as a slice's wallets are | A row that is unpacked must keep its id, since a leader remembers by it what it has rejected. And a late outcome would have 10 bits less to tell it from a new call's. |
-| Give a section the latest deadline of its rows | A leader could start a row after its own. With the earliest, an expired section is only unpacked. |
+| Give a section the latest deadline of its rows | A leader could start a row after its own. It has the earliest. |
 | Unpack a row that has to wait for the clocks | At light loads that is every row. |
 
 One fault was found by reading. When one row expired before its section had a stamp, the others were unpacked and lost their place in the line for a witness.
+An independent test found another: a transfer with 1 ms left got the 20 beside it sent back, and paused the lane's haste. Rows now share a section only if their time left is within a factor of two, or over a second.

@@ -23,6 +23,10 @@ use crate::lane::Lane;
 /// So many builders are kept for their memory.
 const SPARES_MAX: usize = 16;
 
+/// A section has the lowest deadline of its rows. So it takes only rows whose time left is within a factor of two, or is
+/// over a second, and a caller with short deadlines gets no other's rows sent back.
+const URGENCIES: usize = 11;
+
 /// A transfer that is still a row of its section.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
@@ -90,6 +94,7 @@ struct Open {
     id: CallId,
     group: GroupId,
     is_hasty: bool,
+    urgency: usize,
     deadline: Timestamp,
     seen: Timestamp,
     rows: SectionBuilder,
@@ -100,8 +105,8 @@ pub struct Transfers {
     /// By the slot of its call.
     packed: Vec<Packed>,
     open: Vec<Open>,
-    /// For each group, where its two open sections last were. Each hint is checked, so none is ever cleared.
-    hints: Vec<[u32; 2]>,
+    /// For each group, where its open sections last were. Each hint is checked, so none is ever cleared.
+    hints: Vec<[[u32; URGENCIES]; 2]>,
     spares: Vec<SectionBuilder>,
     /// These have given up their calls' slots.
     leaving: usize,
@@ -109,7 +114,7 @@ pub struct Transfers {
 
 impl Transfers {
     pub fn new(count: u64, groups: u32) -> Self {
-        let (sections, hints) = (Slots::new(count), vec![[0; 2]; groups as usize]);
+        let (sections, hints) = (Slots::new(count), vec![[[0; URGENCIES]; 2]; groups as usize]);
         Self { sections, packed: vec![], open: vec![], hints, spares: vec![], leaving: 0 }
     }
 
@@ -144,7 +149,7 @@ impl Transfers {
     }
 
     #[inline(never)]
-    fn open(&mut self, lane: &Lane, group: GroupId, is_hasty: bool) -> usize {
+    fn open(&mut self, lane: &Lane, (group, is_hasty, urgency): (GroupId, bool, usize)) -> usize {
         let (arrived, since) = (lane.turn.now, lane.peers.links.next_sequence());
         let id = self.sections.insert(arrived + lane.peers.links.patience(), |id| Sending {
             id,
@@ -159,8 +164,8 @@ impl Transfers {
         });
         let (deadline, seen, rows) =
             (Timestamp::MAX, Timestamp::ZERO, self.spares.pop().unwrap_or_default());
-        self.hints[group as usize][usize::from(is_hasty)] = self.open.len() as u32;
-        self.open.push(Open { id, group, is_hasty, deadline, seen, rows });
+        self.hints[group as usize][usize::from(is_hasty)][urgency] = self.open.len() as u32;
+        self.open.push(Open { id, group, is_hasty, urgency, deadline, seen, rows });
         self.open.len() - 1
     }
 }
@@ -176,11 +181,13 @@ impl Front {
         group: GroupId,
         is_hasty: bool,
     ) {
-        let transfers = &mut self.transfers;
-        let hint = transfers.hints[group as usize][usize::from(is_hasty)] as usize;
+        let about_millis_left = (admitted.deadline - lane.order.true_latest).as_nanos() >> 20;
+        let urgency = about_millis_left.clamp(1, 1 << (URGENCIES - 1)).ilog2() as usize;
+        let (transfers, kind) = (&mut self.transfers, (group, is_hasty, urgency));
+        let hint = transfers.hints[group as usize][usize::from(is_hasty)][urgency] as usize;
         let at = match transfers.open.get(hint) {
-            Some(it) if (it.group, it.is_hasty) == (group, is_hasty) && !it.rows.is_full() => hint,
-            _ => transfers.open(lane, group, is_hasty),
+            Some(it) if (it.group, it.is_hasty, it.urgency) == kind && !it.rows.is_full() => hint,
+            _ => transfers.open(lane, kind),
         };
         let (open, id) = (&mut transfers.open[at], self.calls.reserve());
         let slot = Slots::<Call>::slot_of(id);

@@ -19,6 +19,7 @@ mod late_draws;
 mod lost_holds;
 mod lost_votes;
 mod missed_aborts;
+mod mixed_deadlines;
 mod openings;
 mod operations;
 mod orphaned_prepare;

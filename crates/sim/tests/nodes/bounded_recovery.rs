@@ -125,7 +125,8 @@ fn reads_wait_quietly_behind_a_prepare_that_is_stuck() -> Result<(), Violation> 
     assert_eq!(stage.answered(reads.clone()), 0, "the Prepare should block them");
     let waiting = stage.count("reads_blocked") - blocked;
     assert_eq!(waiting, fronts.len() as u64, "the one question of each front waits once");
-    assert!(stage.count("resends") <= 3 * reads.len() as u64);
+    let resends = stage.count("resends");
+    assert!(resends <= 3 * fronts.len() as u64, "{resends} resends");
     // The cut itself opens a few, to other witnesses and voters. The readers must open none.
     let opened = stage.world.direct_links() - links;
     assert!(opened < fronts.len() / 3, "{opened} connections were opened");
