@@ -324,12 +324,20 @@ fn legs_that_do_not_balance_stop_transfers_and_no_process() -> Result<(), Violat
 
 #[test]
 fn an_entry_that_cannot_be_applied_costs_only_its_replica() -> Result<(), Violation> {
-    let mut scene = Scene::new(1, Limits::default())?;
-    let wrong = scene.nodes[2];
-    // Between the changes -10 and +10, slot 1 becomes slot 9.
-    scene.corrupt(wrong, Corruption::Log { from: b"\x27\x03\x29", to: b"\x27\x13\x29" });
-    scene.restart(wrong, Loss::Unsynced);
-    scene.assert_repaired(wrong)
+    // Slot 1 becomes slot 9: between the changes -11 and +11 of a record, and before their column in a section.
+    let in_record = Corruption::Log { from: b"\x2b\x03\x2d", to: b"\x2b\x13\x2d" };
+    let in_section = Corruption::Log { from: b"\x01\x01\x2b\x00\x16", to: b"\x09\x01\x2b\x00\x16" };
+    for (unpacking, corruption) in [(100, in_record), (0, in_section)] {
+        let mut scene = Scene::new(1, Limits::default())?;
+        let wrong = scene.nodes[2];
+        scene.world.unpack_at_random(unpacking);
+        assert_eq!(scene.pay(8, 11, "")?, Some(Verdict::Confirmed));
+        scene.wait(1)?;
+        scene.corrupt(wrong, corruption);
+        scene.restart(wrong, Loss::Unsynced);
+        scene.assert_repaired(wrong)?;
+    }
+    Ok(())
 }
 
 /// The leader is right, but its link to the empty replica is cut. The other follower is asked for a copy
