@@ -32,6 +32,25 @@ Timeouts go by the regions that have had nodes, so room that is left for later o
 A clock that expects no far region orders by quorums that share a master, and that says nothing of another region's. So an epoch announces far regions first. The command goes on only when every active node says that it follows that epoch, and 11 s have passed, which is more than the history that a clock needs.
 A file is faulty if a second region has no such epoch before it. New masters follow the far regions' time, but do not allow for a step that is under way, so the command is refused while any master has an offset or awaits a step.
 
+## How it was checked
+`sim/tests/membership/recounts.rs` goes from each count to each other, and changes the count amid the faults of the membership seeds. Seeds 1 to 312 of that passed at the first try, as did 400 ordinary seeds.
+Its first stories asked for a payment at the instant of a restart. That is refused at once, so one story failed and another passed for no reason. They now wait.
+
+On real processes, one run went through all of it under `peak` at 500 a second, with 60 ms between regions, a feed and a backup. Every new node joined by the command that was printed, and a node was killed during each step.
+
+| step | the command took |
+|---|---|
+| 3 nodes to 6 | 20 s, of which 11 to start a master |
+| A second region of 6 | 20 s, of which 11 for the clocks |
+| A third | 10 s |
+| 3 replicas to 6 | 10 s |
+| 18 nodes to 9 | 26 s |
+| 6 replicas to 3 | 9 s |
+
+Then a region was lost. With `heal_after_s = 30` it was healed in 40 s, one more node was lost, and payments went on. Nothing was missed and no answer was wrong.
+The longest wait was 2.8 s, and 1.7 s in a second run, so **the aim of 1 s was missed.** Both were of a development build, with up to 24 processes on 3 cores of a machine whose load was about 150 and 80.
+In the second, the p99 passed 1 s only during the drain and as it ended. Whether that is the machine or the drain has not been found out.
+
 ## What is left
 - A machine that is put back to before the announcement tells the time by the old rule until a peer gives it the file.
 - Homes cannot be dealt anew, and a group of one replica cannot grow.

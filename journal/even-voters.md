@@ -67,6 +67,9 @@ Across regions the transfers are those between two regions. The reads' p99 there
 **`init` takes four for four or more machines in one region.** That costs a third more memory, disk and traffic, up to a tenth more CPU, and no latency. It ends a way to lose transfers, and the commonest wait for an operator.
 **Across regions it keeps three.** Four would stop with the loss of a region, which three survive. Six double the memory, the disk and the traffic between regions, so that is left to the operator, and `init` says what three give up. `up` keeps three, since its machines are one.
 
+## The stress test's failures
+Five of its cases were run again on real processes, at 200 transfers a second, and none needed an operator. With six replicas in three regions: a power cut that kills a node (50 requests missed, in a pause of 10 s), a reboot beside a lost region, and two restarts beside a dead node. With four in one region: the first and the last.
+
 ## What is left
 
 - **The time needs four masters in every region** to restart beside a dead one. With two or three, one dead machine stops all regions after a power cut, although every group has a leader.
