@@ -62,3 +62,11 @@ A stream that is found to wait is not counted for 4 s, and then for twice as lon
 **One lane is hardly cheaper than four.** It had 10,300 turns against 37,600, and spent 0.40 cores in them against 0.63. A turn costs what its code and data cost to fetch after a sleep, and the second lane finds the code warm.
 
 The simulator's machines keep rounds by the same rule. They do not model the API threads' sleep or the rides, which only delay messages.
+
+## What it does to a failover
+On real processes at 5,000/s, on a busy machine, the longest wait after a kill was 158 and 200 ms, against 182 and 195 without rounds.
+That callers who wait are spared is shown only by unit tests. Runs with 24 and 32 of them were within the noise of a machine so busy that a transfer took longer than a round.
+
+## An idle node is as it was
+It takes 3.0% of a core, and the target was 1%. Its threads wake 267 times a second, at about 100 µs each: the lanes and peers take 1.7%, the heap's watcher 0.5, the clock 0.3, and six other timers the rest.
+Groups that go quiet were not built. With 12 groups they would save no frame that tells of a live leader, and a failover in 250 ms needs one every 100 ms. Meeting the target takes one shared tick for all of those timers.

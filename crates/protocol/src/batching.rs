@@ -49,19 +49,6 @@ const WITHHELD_STEP: i64 = 10;
 /// The least time for which a payment waits for money that may be a hop behind it.
 const DECLINE_WAIT: Span = Span::from_millis(1);
 
-/// The value of a switch in `MERIDIAN_TRY`, such as `cap=750,early=1`.
-#[macro_export]
-macro_rules! tried {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<i64> = std::sync::LazyLock::new(|| {
-            let all = std::env::var("MERIDIAN_TRY").unwrap_or_default();
-            let value = all.split(',').find_map(|it| it.strip_prefix(concat!($name, "=")));
-            value.map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 /// How often batches start. At zero nothing waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Period(pub Span);
@@ -81,7 +68,6 @@ impl Period {
         let starved = i64::from(load.withheld.saturating_sub(WITHHELD_USUAL));
         let for_cores =
             (worth * starved / WITHHELD_STEP).min(BATCH_AMPLE * 1_000_000 / rate.max(1));
-        let for_load = for_load.min(tried!("cap", 24_000));
         let least = if load.is_steady { PERIOD_STEADY.as_micros() } else { 0 };
         let micros = for_load.max(for_cores).max(least).min(PERIOD_MAX.as_micros());
         let doublings = (micros / PERIOD_MIN.as_micros()).checked_ilog2();
@@ -97,12 +83,12 @@ impl Period {
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        self.sixteenths(tried!("linger", 6))
+        self.sixteenths(6)
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        self.sixteenths(tried!("log", 2))
+        self.sixteenths(2)
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
@@ -142,7 +128,7 @@ impl Rounds {
     pub fn has_ride(self, ride: Ride, is_syncing: impl FnOnce() -> bool) -> bool {
         match ride {
             Ride::None => false,
-            Ride::AfterSync => tried!("ride", 1) > 0 && is_syncing(),
+            Ride::AfterSync => is_syncing(),
             // Any earlier, they are late for this round, and its reads may be waiting for them.
             Ride::NextRound => self.until_next * 2 < self.between,
         }

@@ -134,10 +134,7 @@ impl<B: Book> Group<B> {
         let prepares = matches!(message, LedgerMessage::Prepares(_) | LedgerMessage::Credits(_));
         let starts_work =
             prepares || matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Transfers(_));
-        self.has_far_coordinator |= prepares
-            && (!lane.turn.is_in_our_region(from.node)
-                || meridian_protocol::tried!("early", 0) > 0
-                    && from.node != lane.turn.config.me.node);
+        self.has_far_coordinator |= prepares && !lane.turn.is_in_our_region(from.node);
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
                 self.askers.push(from);

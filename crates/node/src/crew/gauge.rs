@@ -155,8 +155,7 @@ impl Gauge {
 
 /// See [`Load::is_steady`].
 pub fn is_steady(was_steady: bool, requests_per_s: f64) -> bool {
-    meridian_engine::tried!("steady", 1) > 0
-        && requests_per_s >= if was_steady { STEADY_UNTIL } else { STEADY_FROM }
+    requests_per_s >= if was_steady { STEADY_UNTIL } else { STEADY_FROM }
 }
 
 /// Whether a lane would be as late on any such machine. It takes the shares of the time that the lane

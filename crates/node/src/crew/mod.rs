@@ -78,16 +78,7 @@ impl Crew {
     /// `sockets` is the runtime of the thread that turns the lanes while the load is light.
     pub fn start(lanes: usize, sockets: &Handle, period: &SharedPeriod) -> io::Result<Arc<Self>> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self::with_hands(
-            lanes,
-            if cores > 1 {
-                lanes.min(cores).min(meridian_engine::tried!("hands", 99) as usize)
-            } else {
-                0
-            },
-            sockets,
-            period,
-        )
+        Self::with_hands(lanes, if cores > 1 { lanes.min(cores) } else { 0 }, sockets, period)
     }
 
     /// It has no threads, so its owner turns the lanes.
@@ -246,13 +237,6 @@ impl Crew {
             if due <= now || self.is_summoned(SOCKETS) {
                 // The sockets get their turn between any two rounds.
                 tokio::task::yield_now().await;
-            }
-            let spin = Duration::from_micros(meridian_engine::tried!("spin", 0) as u64);
-            if !spin.is_zero() && !took.is_zero() {
-                while !self.is_summoned(SOCKETS) && Instant::now() < due.min(now + spin) {
-                    tokio::task::yield_now().await;
-                }
-                in_lanes += now.elapsed();
             }
             while !self.is_summoned(SOCKETS) && Instant::now() < due {
                 tokio::select! {

@@ -90,13 +90,12 @@ pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Resul
     let acceptor = spawn_runtime("api-accept".into(), Default::default)?;
     let mark = |thread: &Handle| drop(thread.spawn(async { SERVES_CALLERS.set(true) }));
     let under_way = Arc::default();
-    let payers =
-        (0..node.lanes.count().max(meridian_engine::tried!("apis", 2) as usize)).map(|number| {
-            let thread =
-                spawn_for_callers(format!("api-{number}"), &node.lanes.period).inspect(mark)?;
-            let desk = Desk::open(&thread, node.lanes.clone(), Arc::clone(&under_way));
-            anyhow::Ok((Arc::new(thread), desk))
-        });
+    let payers = (0..node.lanes.count().max(2)).map(|number| {
+        let thread =
+            spawn_for_callers(format!("api-{number}"), &node.lanes.period).inspect(mark)?;
+        let desk = Desk::open(&thread, node.lanes.clone(), Arc::clone(&under_way));
+        anyhow::Ok((Arc::new(thread), desk))
+    });
     let (payers_threads, period) = (payers.collect::<Result<_, _>>()?, node.lanes.period.clone());
     let auditors =
         spawn_runtime("api-audit".into(), move || period.get().client_pace()).inspect(mark)?;
@@ -149,9 +148,7 @@ impl Api {
         let connections = |thread: &&Arc<Handle>| Arc::strong_count(thread) - 1;
         let all: usize = threads.clone().map(|thread| connections(&thread)).sum();
         let least = self.meters.lanes.count().div_ceil(LANES_PER_API_THREAD);
-        let in_use = threads.take(least.max(
-            1 + all / meridian_engine::tried!("conn", CONNECTIONS_PER_THREAD as i64) as usize,
-        ));
+        let in_use = threads.take(least.max(1 + all / CONNECTIONS_PER_THREAD));
         in_use.min_by_key(connections).expect("there is a thread").clone()
     }
 

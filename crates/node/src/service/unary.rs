@@ -150,7 +150,7 @@ async fn serve(
     loop {
         tokio::select! {
             1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
-                let are_many = under_way.fetch_add(came.len(), Relaxed) + came.len() > meridian_engine::tried!("few", FEW_CALLS as i64) as usize;
+                let are_many = under_way.fetch_add(came.len(), Relaxed) + came.len() > FEW_CALLS;
                 let lane_for = lanes.dealer();
                 came.sort_by_key(|it| it.2.token);
                 while let Some(token) = came.last().map(|it| it.2.token) {
@@ -169,7 +169,6 @@ async fn serve(
                     }
                 }
             }
-            () = tokio::task::yield_now(), if meridian_engine::tried!("spin", 0) > 0 && (1..3).contains(&waiting.len()) => {}
             Some(answered) = replies.receiver.recv() => {
                 under_way.fetch_sub(answered.len(), Relaxed);
                 let (is_sick, now) = (lanes.are_best_avoided(), Instant::now());
