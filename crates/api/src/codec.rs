@@ -3,7 +3,7 @@
 //! Two bytes on the wire are an empty leg or an empty string, which take 16 and 24 in memory. A
 //! message with more of them than a valid one can have gets its answer without being decoded.
 //!
-//! The stream's [columns](crate::columns) are read and written whole.
+//! The stream's [columns] are read and written whole.
 
 use std::any::{Any, TypeId};
 use std::marker::PhantomData;

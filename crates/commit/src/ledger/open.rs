@@ -292,7 +292,7 @@ impl OpenPrepares {
     }
 }
 
-/// As a [`Ring`] that has no places.
+/// As a `Ring` that has no places.
 impl BorshSerialize for OpenPrepares {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let fields = self
