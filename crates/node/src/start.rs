@@ -83,6 +83,8 @@ pub fn run(
     let store_options = meridian_store::Options {
         log_bytes,
         filter_bytes: options.filter_bytes.unwrap_or((memory_bytes / 8).min(1 << 30)),
+        // The transport paces copies.
+        copy_bytes_per_second: u64::MAX,
         ..Default::default()
     };
     let (store, stored) = folder::open(&cluster, id, store_options)?;
@@ -286,5 +288,15 @@ impl Receiver for Inbound {
 
     fn is_sick(&self) -> bool {
         self.lanes.is_any_sick()
+    }
+
+    fn strain(&self) -> crate::peers::Strain {
+        let stats = self.store.stats();
+        crate::peers::Strain {
+            cpu_wanted: self.lanes.cpu_wanted(),
+            log_bytes: stats.log_bytes_written,
+            syncs: stats.log_syncs,
+            in_syncs: std::time::Duration::from_nanos(stats.log_sync_nanos),
+        }
     }
 }

@@ -3,13 +3,15 @@
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meridian_model::{GroupId, NodeId};
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 
 use super::Transport;
+use super::copy_pace::CopyPace;
 use super::handshake;
 use super::wire::{Hello, Purpose};
 use crate::port::Connection;
@@ -21,11 +23,14 @@ const EXPORTS_MAX: usize = 8;
 const ANSWERS_MAX: usize = 16;
 /// How long a copy may make no progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const REST_MIN: Duration = Duration::from_millis(1);
 
 pub struct Permits {
     fetches: Semaphore,
     exports: Arc<Semaphore>,
     pub(super) answers: Arc<Semaphore>,
+    pace: Mutex<CopyPace>,
+    origin: Instant,
 }
 
 impl Default for Permits {
@@ -34,6 +39,8 @@ impl Default for Permits {
             fetches: Semaphore::new(FETCHES_MAX),
             exports: Semaphore::new(EXPORTS_MAX).into(),
             answers: Semaphore::new(ANSWERS_MAX).into(),
+            pace: Mutex::default(),
+            origin: Instant::now(),
         }
     }
 }
@@ -72,11 +79,12 @@ impl Transport {
         from: NodeId,
         purpose: Purpose,
     ) -> io::Result<Blocking> {
+        let is_paced = matches!(purpose, Purpose::Copy(_));
         let peers = self.peers();
         let peer = peers.get(usize::from(from)).ok_or(io::ErrorKind::NotFound)?;
         let socket = handshake::connect(peer).await?;
         let connection = self.greet(socket, peer, purpose).await?;
-        Ok(Blocking { transport: self.clone(), peer: from, connection })
+        Ok(Blocking { transport: self.clone(), peer: from, connection, is_paced })
     }
 
     pub(super) fn serve_copy(
@@ -103,7 +111,9 @@ impl Transport {
         connection: Connection,
         talk: impl FnOnce(&mut Blocking) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut stream = Blocking { transport: self.clone(), peer: hello.from, connection };
+        let is_paced = matches!(hello.purpose, Purpose::Copy(_));
+        let mut stream =
+            Blocking { transport: self.clone(), peer: hello.from, connection, is_paced };
         stream.wait(handshake::welcome)?;
         talk(&mut stream)?;
         stream.wait(async |connection| connection.shutdown().await)
@@ -115,9 +125,23 @@ pub struct Blocking {
     transport: Arc<Transport>,
     peer: NodeId,
     connection: Connection,
+    is_paced: bool,
 }
 
 impl Blocking {
+    /// So many bytes have passed.
+    fn rest(&self, bytes: usize) {
+        if self.is_paced {
+            let Transport { copies, receiver, .. } = &*self.transport;
+            let delay =
+                copies.pace.lock().delay(copies.origin.elapsed(), bytes, || receiver.strain());
+            // Shorter ones add up, since they stay owed.
+            if delay > REST_MIN {
+                std::thread::sleep(delay);
+            }
+        }
+    }
+
     fn wait<T>(&mut self, io: impl AsyncFnOnce(&mut Connection) -> io::Result<T>) -> io::Result<T> {
         if self.transport.is_cut(self.peer) {
             return Err(io::Error::new(io::ErrorKind::HostUnreachable, "the link is cut"));
@@ -129,14 +153,14 @@ impl Blocking {
 
 impl Read for Blocking {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.wait(async |connection| connection.read(buffer).await)
+        self.wait(async |connection| connection.read(buffer).await).inspect(|&it| self.rest(it))
     }
 }
 
 impl Write for Blocking {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         meridian_timekeeper::generation::check();
-        self.wait(async |connection| connection.write(bytes).await)
+        self.wait(async |connection| connection.write(bytes).await).inspect(|&it| self.rest(it))
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -8,6 +8,7 @@
 
 mod archive;
 mod copy;
+mod copy_pace;
 mod delay;
 mod file_versions;
 mod handshake;
@@ -36,6 +37,7 @@ use tokio::runtime::Handle;
 use crate::pace::{SharedPeriod, spawn_runtime};
 use crate::port::{self, Accepted, Connection, Place, Port, Socket};
 pub use copy::Duplex;
+pub use copy_pace::Strain;
 use delay::DelayLine;
 use file_versions::FileVersions;
 pub use handshake::Credentials;
@@ -78,6 +80,10 @@ pub trait Receiver: Send + Sync + 'static {
 
     fn is_sick(&self) -> bool {
         false
+    }
+
+    fn strain(&self) -> Strain {
+        Strain::default()
     }
 }
 

@@ -423,7 +423,7 @@ pub struct BookSize {
     pub bytes: u64,
 }
 
-/// What a node sends of all its copies together.
+/// A usual speed of copies, for estimates. The real one follows the node's load.
 pub const COPY_BYTES_PER_SECOND: u64 = 128 << 20;
 
 /// A copy that has begun and is not installed yet.

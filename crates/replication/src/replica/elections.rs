@@ -12,18 +12,14 @@ use meridian_protocol::timing;
 use meridian_protocol::wire::{self, Fitness, LogEnd, ReplicaId};
 use meridian_time::Span;
 use raft::eraftpb::{Message, MessageType};
-use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus, StateRole};
+use raft::{INVALID_ID, StateRole};
 
-use super::{IN_FLIGHT, IN_FLIGHT_CATCHING_UP, Replica};
+use super::Replica;
 use crate::{Context, View};
 
 /// Of the time that a candidate waits for its votes. They take two syncs, its own and a voter's, and
 /// disks that are idle between elections do not show how slow they are.
 const DOUBLINGS_MAX: u8 = 4;
-/// Appends that may be on their way to a follower with a lag. The entries then gather, and it pays
-/// for a few packets and syncs in each round trip instead of one for every entry.
-const IN_FLIGHT_SLOW: usize = 8;
-const IN_FLIGHT_DOUBLING: Span = Span::from_secs(1);
 
 impl Replica {
     /// Returns whether it did anything.
@@ -314,50 +310,8 @@ impl Replica {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
             return self.await_leader(lane);
         }
-        self.log_mut().renew_allowance();
-        let first_cached = self.raft.store().first_cached();
-        let is_near = |voter: &&ReplicaId| {
-            let progress = self.raft.raft.prs().get(voter.0);
-            let is_near =
-                |p: &Progress| p.matched + 1 >= first_cached && !self.log().is_far_back(p.next_idx);
-            **voter == self.id
-                || self.is_live(lane.view(), **voter) && progress.is_some_and(is_near)
-        };
-        let near = self.members.voters.iter().filter(is_near).count();
-        // In a hurry the lane itself waits for what it reads from the disk.
-        self.raft.mut_store().hurried =
-            !self.is_quorum(near) && !lane.replication.is_disk_stalled(lane.turn);
-        for peer in self.members.all().filter(|&peer| peer != self.id) {
-            let Some(progress) = self.raft.raft.prs().get(peer.0) else { continue };
-            // Reading from disk for a peer that is far behind must not crowd out the present.
-            // Nor must entries pile up for one that is paused, to be written all at once when it wakes.
-            let is_absent = !self.is_live(lane.view(), peer) && !self.log().hurried;
-            let behind = progress.matched + 1 < first_cached || is_absent;
-            if behind && progress.ins.count() > IN_FLIGHT_CATCHING_UP {
-                // Lost appends leave the window at one a heartbeat, and nothing is sent until they
-                // fit the smaller one: 48 s for a full window. So start again from what the peer has.
-                self.raft.report_unreachable(peer.0);
-            } else if progress.state == ProgressState::Snapshot {
-                // The offer is repeated until the peer has its copy, so nothing tracks its loss.
-                self.raft.report_snapshot(peer.0, SnapshotStatus::Failure);
-            }
-            let in_flight =
-                if behind { IN_FLIGHT_CATCHING_UP } else { self.in_flight(lane.view(), peer) };
-            self.raft.raft.adjust_max_inflight_msgs(peer.0, in_flight);
-        }
+        self.pace_followers(lane.view());
         self.raft.ping();
-    }
-
-    /// It opens by degrees, since all at once it would bring back the queue that it has cleared.
-    fn in_flight(&self, lane: View, peer: ReplicaId) -> usize {
-        let round_trips = lane
-            .turn
-            .endpoint(peer.node(), self.group)
-            .and_then(|peer| lane.peers.links.round_trips(peer));
-        round_trips.and_then(|round_trips| round_trips.slow_at).map_or(IN_FLIGHT, |at| {
-            let doublings = (lane.turn.now - at).as_nanos() / IN_FLIGHT_DOUBLING.as_nanos();
-            (IN_FLIGHT_SLOW << doublings.min(8)).min(IN_FLIGHT)
-        })
     }
 
     /// Of the slowest voter, which a majority may need.

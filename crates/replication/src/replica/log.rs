@@ -5,12 +5,13 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use meridian_model::GroupId;
+use meridian_model::{Few, GroupId};
 use meridian_protocol::ports::{EntryInfo, ReplicaState, Unreadable};
 use meridian_protocol::wire::{LogEnd, Members};
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
+use super::allowance::{Allowance, PIECE_BYTES};
 use super::chain::{UNCHAINED, are_intact, checksum_of};
 
 /// What an entry costs besides its data, in the indexes here and in the store.
@@ -20,12 +21,6 @@ const CACHE_BYTES: u64 = 4 << 20;
 
 /// A follower this few entries behind counts as caught up.
 pub const LAG_MAX: u64 = 64;
-/// One that is further behind is sent pieces this small, and only so many times faster than the log
-/// grows. That keeps the work in step with live traffic, which a burst of it would hold up.
-const CATCH_UP_PIECE: u64 = 32 << 10;
-const CATCH_UP_SPEED: u64 = 4;
-/// What it may be sent between two heartbeats however little the log grows.
-const CATCH_UP_ALLOWANCE: u64 = 256 << 10;
 
 /// Reads persisted entries: group, low, high, most bytes, and whether only those at hand will do.
 pub type EntryReader =
@@ -54,12 +49,9 @@ pub struct Log {
     /// A suffix of the log.
     cache: VecDeque<Entry>,
     cache_bytes: u64,
-    /// The bytes that may now be sent to followers that are far behind, and those that the log's
-    /// growth has earned them since the last heartbeat.
-    allowance: Cell<u64>,
-    earned: u64,
-    /// No majority is near the end of the log, so there is no live traffic to spare.
-    pub hurried: bool,
+    pub allowance: Allowance,
+    /// The followers that a majority needs, to which the allowance does not apply.
+    pub needed: Few<u64>,
     /// Whether the book has a checkpoint that a peer could copy, and whether a peer needs one.
     pub has_checkpoint: bool,
     /// While its book is disputed. A copy of it would pass for a second opinion.
@@ -105,9 +97,8 @@ impl Log {
             is_longer_on_disk: false,
             cache: VecDeque::new(),
             cache_bytes: 0,
-            allowance: Cell::new(0),
-            earned: 0,
-            hurried: false,
+            allowance: Allowance::default(),
+            needed: Few::default(),
             has_checkpoint: false,
             withholds_checkpoint: false,
             checkpoint_wanted: Cell::new(false),
@@ -164,8 +155,7 @@ impl Log {
             self.cache.push_back(entry.clone());
             self.bytes += bytes;
             self.cache_bytes += bytes;
-            self.earned += CATCH_UP_SPEED * bytes;
-            self.allow(CATCH_UP_SPEED * bytes);
+            self.allowance.earn(bytes);
         }
     }
 
@@ -187,15 +177,6 @@ impl Log {
             self.bytes -= self.entries.pop_back().expect("it is above the start").cost;
             self.cache_bytes -= self.cache.pop_back().map_or(0, |old| cost(old.data.len()));
         }
-    }
-
-    pub fn renew_allowance(&mut self) {
-        let earned = std::mem::take(&mut self.earned);
-        self.allow(CATCH_UP_ALLOWANCE.saturating_sub(earned));
-    }
-
-    fn allow(&self, bytes: u64) {
-        self.allowance.set((self.allowance.get() + bytes).min(CATCH_UP_ALLOWANCE));
     }
 
     /// Forgets the data of entries that every follower has, or that are too far back. Those up to
@@ -244,12 +225,14 @@ impl raft::Storage for Log {
             return Err(StorageError::Compacted.into());
         }
         let (mut max, first_cached) = (max.into().unwrap_or(u64::MAX), self.first_cached());
-        let can_wait = self.is_far_back(low) && context.can_async() && !self.hurried;
-        if can_wait {
-            // Raft asks again with the next append, acknowledgement or heartbeat.
-            let left = self.allowance.get().checked_sub(CATCH_UP_PIECE);
-            self.allowance.set(left.ok_or(StorageError::LogTemporarilyUnavailable)?);
-            max = CATCH_UP_PIECE;
+        // Raft asks again with the next append, acknowledgement or heartbeat. So the lane never waits for the disk.
+        let can_wait = self.is_far_back(low) && context.can_async();
+        let is_paced = can_wait && context.receiver().is_none_or(|it| !self.needed.contains(&it));
+        if is_paced {
+            if !self.allowance.has_room() {
+                return Err(StorageError::LogTemporarilyUnavailable.into());
+            }
+            max = PIECE_BYTES;
         }
         let (mut entries, mut bytes) = (vec![], 0);
         while let next = low + entries.len() as u64
@@ -288,6 +271,9 @@ impl raft::Storage for Log {
             }
             bytes +=
                 entries[(next - low) as usize..].iter().map(|e| cost(e.data.len())).sum::<u64>();
+        }
+        if is_paced {
+            self.allowance.spend(bytes);
         }
         Ok(entries)
     }

@@ -5,6 +5,8 @@
 //! its followers write while it does. Anyone else's wait until all that it has written so far is durable.
 //! A commit is a fact whichever disks it is on, so it is applied without waiting for our own.
 
+mod allowance;
+mod catching_up;
 mod chain;
 mod clean_restart;
 mod clean_stop;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_engine::COPY_BYTES_PER_SECOND;
 use meridian_engine::Unreadable;
 
 use super::RunArchive;
@@ -55,7 +56,8 @@ impl Offer {
         drop(archive);
 
         let services = &shelf.services;
-        let replaced_max = throttle.bytes_per_second.saturating_mul(REPLACED_SECONDS_MAX);
+        let replaced_max =
+            throttle.bytes_per_second.min(COPY_BYTES_PER_SECOND) * REPLACED_SECONDS_MAX;
         let mut frames = FrameWriter::new(stream, &throttle);
         while let Some((run, prefix)) = wanted.front() {
             let send_piece = |piece: &[u8]| {

@@ -1,6 +1,7 @@
 //! One replica, told exactly what its peers would tell it. These are schedules so narrow that the
 //! simulator's seeds do not find them.
 
+mod catching_up;
 mod census;
 mod chain;
 mod changes;
