@@ -40,9 +40,9 @@ impl Lags {
         other.ranges.into_iter().flatten().fold(Self { is_undone, ..self }, Self::with)
     }
 
-    /// Those that are larger than `least`, either way.
+    /// Those that count, and are larger than `least`, either way.
     pub fn beyond(self, least: Span) -> impl Iterator<Item = Range> {
-        let [below, _, above] = sides(least);
+        let [below, _, above] = sides(least.max(SLIP_MAX));
         let kept = self.ranges.into_iter().flatten();
         kept.flat_map(move |it| [common(it, below), common(it, above)]).flatten()
     }
@@ -120,4 +120,12 @@ fn large_steps_leave_no_small_lag_and_many_steps_lose_none() {
         let lag = steps[first..].iter().fold(Span::ZERO, |sum, &it| sum + it);
         assert!(after(&steps).ranges().any(|it| common(it, (lag, lag)).is_some()), "{lag:?}");
     }
+}
+
+/// No far offset can rule such a lag out, so it would keep the step beside it waiting for good.
+#[test]
+fn a_slip_counts_for_nothing_however_narrow_the_margins() {
+    let [step, slip, margins] = [5_000, 700, 500].map(Span::from_micros);
+    let lags = Lags::default().after(step).after(slip);
+    assert_eq!(Vec::from_iter(lags.beyond(margins)), [(step + slip, step + slip)]);
 }
