@@ -23,15 +23,20 @@ Instructions for a `peak` transfer and its read, by `scripts/meter`, from the AP
 |---|---|---|---|
 | Sections in the log and at the leaders, fed by a stand-in for the front's batches | 48,414 | 43,839 | 9.4% |
 | The [front's own sections](slices.md#transfers), plain claims as sums, posting in passes, and a cheaper hash, together | 43,839 | 40,204 | 8.3% |
+| Plain loops in those passes, and no second look at a wallet that is posted to. The same build brought the book's faster checkpoints | 40,204 | 34,039 | 15.3% |
 
-The second row was one build, so its parts come from the profile by function. Escrow's table and its contended wallets took about 700 fewer, and the hash 125. The passes gained nothing until the third row.
+The last two rows were one build each, so their parts are only estimates from the profile by function. Escrow took about 500 fewer instructions, and the hash 125.
+Over both rows, posting with the book's appends went from 9,300 to about 7,500, and part of that is the book's own gain. Most of the last row is the checkpoints'.
 The log's half and the leaders' half were not measured apart. A leader that logs sections and unpacks them all does today's work and more, so that half was never a state worth landing.
 
-| other cases, against the front's sections with a leader that unpacks all | before | after |
+| short runs of the second build, against the front's sections with a leader that unpacks all | before | after |
 |---|---|---|
 | `cards`, where 22% of the transfers are handled singly | 45,338 | 39,263 |
 | `peak` at 5,000/s, where a section has one row | 457,483 | 467,799 |
 | Bytes to the logs there | 769 | 830 |
+
+Short runs of the last build, against the code before any of this work: `hot-debit` took 16,051 instructions for 28,779, and `cards` 37,309 for 62,003, with 229 simulated cache misses for 319.
+A reference of 24 bytes adds 8%. **The goal was a third of the 57,994 that `peak` began with. All the steps so far have reached 59%.**
 
 **A section of one row costs 2% more than a record did.** Its six columns each have a width and a base. Logging a short section as single records would undo that, and the ledger allows it.
 
@@ -47,7 +52,7 @@ The log's half and the leaders' half were not measured apart. A leader that logs
 | The book keeps a section's bytes as its history | Not built. Rows commit at different times, a participant's section has 10 to 20 of them, and the book's own rows are smaller. |
 
 ## Wrong guesses
-- *With sections the commit protocol takes about 4,000 instructions.* It takes well over twice that. Posting alone is 5,000 on three replicas, and a section spares none of it:
+- *With sections the commit protocol takes about 4,000 instructions.* It takes about three times that. Posting alone is over 6,000 on three replicas, and a section spares none of it:
   two digests and a sum for each leg, a digest for each decision, the check of its legs, and the book's appends.
 - *A column is read in four instructions.* In a loop that also posts, its start, width, mask and base do not stay in registers, and a value takes about twelve.
 - *Iterators cost nothing.* `flat_map` and `try_for_each` over a row's postings were not inlined in the meter's build, and took 1,000 instructions.
