@@ -62,3 +62,9 @@ A reference of 24 bytes adds 8%. **The goal was a third of the 57,994 that `peak
 - **Holds, captures and refunds** go singly, and no longer have their votes and commits prefetched.
 - **Digests** could be worked out for a column at a time, but their definition is on disk.
 - The owner's pass takes 1,300 instructions a row besides its calls to the book.
+
+## What the tests of faults showed
+No wrong answer, in 800 seeds and in the stories of commit, contention and failover. Two stories of timing changed their verdicts, and neither is mended.
+- **A node that loses 2% of its packets kept its groups for 6 s in the story's own seed, where 5 are allowed** (`a_node_whose_links_stall_in_turn_costs_little_after_five_seconds`).
+  Twelve seeds took 2 to 6 s, and only that one was over. Six seeds before sections took 2 to 4 s. A node falls sick only after stalls on two occasions, which come at random, so this may be chance. That has not been shown.
+- The one run that showed [the long wait after a kill](bugs/kill-under-a-heavy-load.md) now keeps the promise. Others do not, so its test tries a pause and a kill of each node.
