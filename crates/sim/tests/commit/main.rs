@@ -1,5 +1,6 @@
 //! Stories of the commit protocol and of escrow, among three groups that share no node.
 
+mod bursts;
 mod deadlines;
 mod dependency_cycles;
 mod disagreements;
