@@ -169,7 +169,8 @@ pub fn replace(args: ReplaceArgs) -> Result<()> {
     let zone = cluster.zone_of(old).map(str::to_owned);
     let mut new = Node { source, source_key, zone, ..cluster.next_node(old.region, &host) };
     // Firewalls and probes know those ports. Every node of a local cluster may be started again.
-    if host == old.api.host && !canvass.has_answered(id) && !cluster.is_local() {
+    let are_free = host == old.api.host && !canvass.has_answered(id) && !cluster.is_local();
+    if are_free || cluster.nodes.iter().all(|it| it.api.host != host) {
         new = new.with_ports_from(old.api.port);
     }
     let add = vec![args.new.applied_to(new, old, 0)];
