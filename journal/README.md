@@ -64,6 +64,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [bursts](bursts.md): bursts, standing queues, one busy payer and many audits.
 - [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and how its questions buried a starved node.
 - [far-reads](far-reads.md): a strong read across regions in one round trip; leased and settled reads.
+- [slices](slices.md): reads as slices, and transfers as sections, at the front.
+- [sections](sections.md): the log and the leaders work by the block.
 
 **The clock**
 - [reference-time](reference-time.md): where true time came from at first.
@@ -93,6 +95,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [one-node-in-each-region](one-node-in-each-region.md): why that layout still takes two round trips.
 - [one-mode-of-time](one-mode-of-time.md): one mode of time, and the way to it from 0.4.0.
 - [masters-in-the-nodes](masters-in-the-nodes.md): masters inside the nodes, and how they move.
+- [a-shorter-commit-wait](a-shorter-commit-wait.md): what the slewing clock gained for callers.
 
 **Replication and recovery**
 - [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
@@ -113,6 +116,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [cost-of-0.4.0](cost-of-0.4.0.md): what the fixes of 0.4.0 cost in cores and milliseconds.
 - [digests](digests.md): replicas that check their books and each other, and what a failed check may do.
 - [vendored-raft](vendored-raft.md): why the Raft library is copied into the repository, and how the copy was checked.
+- [changing-the-replicas](changing-the-replicas.md): changing the replicas, zones and regions of a running cluster.
+- [catching-up](catching-up.md): catching up and copying with what payments leave.
 
 **Storage**
 - [own-log](own-log.md): why raft-engine went, and what the page cache cost.
@@ -132,6 +137,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [archive](archive.md): moving old runs to an object store, and what must stay on the disk.
 - [archive-copies](archive-copies.md): three replicas, three copies of the archive.
 - [exact-restores](exact-restores.md): a restore gives exactly the ledger at its time, or is refused.
+- [history-in-parts](history-in-parts.md): history that merges do not write again.
 
 **The node**
 - [engine-in-parts](engine-in-parts.md): the engine as six crates, and what each may borrow of a lane.
@@ -147,6 +153,9 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [light-loads](light-loads.md): spending spare latency on CPU.
 - [waves](waves.md): waiting once for company, and turning the lanes on as few threads as will do.
 - [renames](renames.md): the usual words in place of private ones, with the old and new names of types, files and tests.
+- [steady-rounds](steady-rounds.md): one round for a node under a steady load.
+- [callers-that-wait](callers-that-wait.md): designs for unary callers, none of which was kept.
+- [overload-at-the-door](overload-at-the-door.md): overload from many small callers.
 
 **The cluster**
 - [placement](placement.md): where groups live, with no coordinator.
@@ -172,6 +181,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [one-format](one-format.md): one format at run time, in place of rolling upgrades between formats.
 - [credentials-that-rotate](credentials-that-rotate.md): changing a token failed payments, and any payer could mint money.
 - [signed-epochs](signed-epochs.md): an epoch of the cluster file must prove that it was chosen.
+- [host-files](host-files.md): a host file, and state that only epochs change.
+- [dev](dev.md): a ledger for tests.
 
 **Clients**
 - [stream-shape](stream-shape.md): why the stream carries batches of columns.
@@ -180,6 +191,9 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [feed](feed.md): paging the books in place of pushing, where a decline is placed, and what a cursor knows of write-offs.
 - [cursors-and-misread-input](cursors-and-misread-input.md): resuming inside a tie, times in the wrong unit, and how old a stale read is.
 - [client-retries](client-retries.md): when a client sends again, and what it may then say.
+- [http-and-json](http-and-json.md): the API as HTTP and JSON, and a TypeScript client.
+- [sinks](sinks.md): events to Kafka and webhooks.
+- [export](export.md): exports and totals.
 
 **Measurements**
 - [load-generator](load-generator.md): a load that cannot hide a stall.
@@ -190,6 +204,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [nations-peak](nations-peak.md): the loss of a region, nodes that call themselves sick, and a cold start of 600.
 - [sick-machines](sick-machines.md): each fault of one machine, on six VMs in one region and in three, and what only they showed.
 - Superseded runs: [on many machines](runs-on-many-machines.md), [of uneven traffic](runs-of-uneven-traffic.md) and [of the clock](runs-of-the-clock.md).
+- [meter](meter.md): counting instructions, which ignores noise.
+- [what-the-columns-gained](what-the-columns-gained.md): far less in time than in instructions.
 
 **Checking**
 - [simulation](simulation.md): what the simulator does, and how we know that it can fail.

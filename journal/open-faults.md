@@ -42,6 +42,8 @@ None of these has been tried.
 | A node refuses most requests for a group with two disks at over 400 ms. | At 500 ms, twelve transfers in turn were all confirmed. |
 
 ## Checks that are missing or weak
+- One audit of the upgrade, on a busy machine, found 0.4.0's time 22 to 27 ms behind the recorder's until the upgrade. Its references probably took their first time under load, but that is not proved.
+- The simulator's books are mostly too small to have parts, so few seeds crash or rot beside them.
 - No master has followed a real PTP device.
 - `bench` excuses every unknown hold or transfer, even after its original was confirmed. No seed loses an archived object for good.
 - 600 processes [settle on one machine](bugs/links-fed-their-own-lateness.md). On 18 machines they did not before that fix, and have not been tried since.

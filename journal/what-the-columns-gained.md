@@ -1,0 +1,24 @@
+# What the columns gained in time
+
+**The question.** [The meter](meter.md) counted 57,994 instructions for a transfer and its read, and about 34,000 after [slices](slices.md), [sections](sections.md) and [parts](history-in-parts.md). Did the nodes' CPU fall as far?
+
+**The method.** Release builds of 8915b2b6 and of the sections took turns on 32 cores, three runs each. [Performance](../docs/performance.md#the-present-version) has every run. The host took up to 71 s of CPU from a run in the first two rounds, and about 1 s in the third.
+
+| case | the new median over the old | in the quiet third round |
+|---|---|---|
+| 600,000/s, transfers for each core-second | 1.13 | 1.02 |
+| 120,000/s, the same | 1.33 | 1.05 |
+| 5,000/s, the same | 2.9 | 2.7 |
+| `cards`, the same | 0.98 | 0.94 |
+| `hot-debit`, the same | 1.08 | 1.08 |
+
+**It did not.** The aim was three times at 600,000/s, and the gain there is hardly outside the noise. The gain at 5,000/s is that of [rounds](steady-rounds.md), and a lone caller's is that of [the clock](a-shorter-commit-wait.md).
+
+**The wrong guess** was that instructions in the meter stand for CPU in the product. No profile of these runs was taken, so the causes below are only candidates:
+
+- The meter's profile inlines less than a release. Some of its gains, such as 2,000 instructions of time arithmetic, were never there to take.
+- It leaves out the kernel, TLS, HTTP/2 and wake-ups. Its wallets mostly fit the cache, and it does not weigh a miss.
+- Real lanes may fill smaller sections and slices than the meter's one thread, and unpack more, since reads of hot wallets move up.
+- The comparison is with 0.4.0, so it also pays for the parity and notes that were added since. Votes and commits of single rows have lost their prefetching.
+
+**Next.** Profile a release build at 600,000/s with its counters of unpacked rows, before any further work on instructions.
