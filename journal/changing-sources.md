@@ -17,7 +17,7 @@ With a file on each host, no period is short enough. Two options were weighed, a
 | Make the masters part of an epoch, which spreads by itself | A node that is cut off from its peers but hears the old masters would stay on the old time. |
 | Let the references slide towards real time first | At 100 ppm a second takes three hours, and it needs a reference that follows NTP. |
 
-So the [documented way](../docs/deploy.md#changing-the-sources-of-time) stops the old masters first, and waits until no node serves. That costs a pause, once in a cluster's life.
+So the documented way stops the old masters first, and waits until no node serves. That costs a pause, once in a cluster's life.
 
 ## Masters on one machine
 Only the first that is listed on each machine is asked. Joining the answers of a machine's masters into one interval would keep its vote when that

@@ -16,14 +16,14 @@ What is in bold matters most. This was a page of the manual, and is no longer ke
 | Always, in a node | Each replica hashes each entry once more, and most bytes from callers are copied once more. Neither was measured. A lookup reads a leaf of 8 KB in place of 3.5. The daily scrub reads the log too. | [callers](bugs/pinned-frames.md), [retries](bugs/dear-retries.md), [the log](bugs/log-scrub.md) |
 
 ## A clock that starts, steps or is cut off
-[Joining](../docs/design.md#joining) has the rules.
+Joining has the rules.
 
 | when | what happens now | why |
 |---|---|---|
 | A node restarts, or its counter jumps | Its clock serves after 400 ms and a round trip. It needs two other machines that serve, or all but one. | [two time lines](bugs/two-time-lines.md) |
 | All sources step or all nodes restart, with two machines missing | About 18 s, or a minute under real servers. If a group also lacks a majority, **everything waits** for `drain` or `replace`, and a write-off. | the same, [drains](bugs/drained-tellers.md) |
 | The same, long after one or both were drained while silent | If they had shared a group, **everything waits** for one of them, or for a write-off. That can be given beforehand. | [drains](bugs/drained-tellers.md) |
-| A node is missing, and another comes back rebooted or emptied, and finds no two machines that serve | Without [other evidence](../docs/clock.md#after-a-power-cut), that other counts as missing too. So **every group waits** for a quorum of the rest, or else for the first node's return, a `release` or a write-off. So it is after a power cut, and in a cluster of three. An added node that has yet to join counts as emptied. If no node that is up is a [sponsor](../docs/design.md#joining), retired nodes are waited for too. | [an old disk](bugs/old-disk-begins-a-line.md), [sponsors](bugs/no-sponsor-after-a-step.md) |
+| A node is missing, and another comes back rebooted or emptied, and finds no two machines that serve | Without [other evidence](../docs/clock.md#after-a-power-cut), that other counts as missing too. So **every group waits** for a quorum of the rest, or else for the first node's return, a `release` or a write-off. So it is after a power cut, and in a cluster of three. An added node that has yet to join counts as emptied. If no node that is up is a sponsor, retired nodes are waited for too. | [an old disk](bugs/old-disk-begins-a-line.md), [sponsors](bugs/no-sponsor-after-a-step.md) |
 | A node has rebooted, and another goes missing before its clock has joined | It counts for the clocks up to 1.4 s later. | [a proof heard late](bugs/proof-heard-late.md) |
 | A small step across regions, or a step while a region's nodes are all silent and some are retired | Up to 6.1 s more. | [two time lines](bugs/two-time-lines.md), [a retired node](bugs/retired-late-region.md) |
 | A step forward of over 350 ms | The first timestamp waits for a save: up to 200 ms, or 700 with a hung disk. | [a short step](bugs/short-step-unsaved.md) |

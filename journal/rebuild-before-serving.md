@@ -1,7 +1,7 @@
 # Rebuilding before serving: modelled, and not built
 
 **The problem.** A group that is written off serves first, and learns of its losses afterwards. All the aftermath follows from that order: marks, notes, lost draws, late postings and reports.
-Three faults there had only been suspected or seen once. All three were then reproduced: [a late note that counts twice](bugs/late-draw-counted-twice.md), [a void that leaves money held](ended-holds.md), and [a restore that forgets draws](bugs/captures-lost-in-turn.md#what-is-left).
+Three faults there had only been suspected or seen once. All three were then reproduced: [a late note that counts twice](bugs/late-draw-counted-twice.md), [a void that leaves money held](ended-holds.md), and [a restore that forgets draws](bugs/captures-lost-in-turn.md).
 A random search found [two more](bugs/captures-lost-in-turn.md). That was to be the sign to reverse the order.
 
 **What was done instead.** Four of the five came from inferring what could have been recorded, and each now has its record. The restore's was [mended later](bugs/captures-lost-in-turn.md), by keeping those records in the backup. A rebuild could not have mended what earlier releases had already lost. It changes every Prepare, the write-off's command and what callers are told, and could not be finished in the time that was left. Only its model exists.

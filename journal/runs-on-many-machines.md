@@ -55,7 +55,7 @@ until slow nodes had [handed over](lending.md) their groups, as that version did
 ## Three regions
 
 In every run across regions on this page, the simulated reference stood in for GPS, and the masters of all regions reached it with no added delay.
-A source that is really 60 ms away gives a bound of 30 ms, so each region needs [real sources of its own](../docs/deploy.md#changing-the-sources-of-time).
+A source that is really 60 ms away gives a bound of 30 ms, so each region needs real sources of its own.
 
 Nine nodes with two lanes and two groups each, on VMs of 8 cores, for 12 s at each rate, with clients in their payers' region. Each set of VMs was picked from those that had
 lately lost little CPU. The round trips are of UDP under load. Within a region they took 1.6 to 2.9 ms (p99 7 to 10). Commit-wait took under 0.001 ms on average.

@@ -96,7 +96,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [hosts-restored-different-times](hosts-restored-different-times.md) †: hosts that had restored different times formed one cluster.
 
 ## The references, and one machine's clock
-For the rules as they stand, see [clock.md](../../docs/clock.md#the-references).
+For the rules as they stand, see clock.md.
 - [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
 - [corrected-references-old-answer](corrected-references-old-answer.md): a corrected reference's old answer outvoted a right one.
 - [wide-standby-followed-a-frozen-reference](wide-standby-followed-a-frozen-reference.md): a standby with a wide interval followed a frozen reference.
@@ -120,7 +120,7 @@ For the rules as they stand, see [clock.md](../../docs/clock.md#the-references).
 - [stratum](stratum.md): a master claimed stratum 1 whatever it followed.
 
 ## Order across a step of the sources, or a freeze
-For the rules as they stand, see [Joining](../../docs/design.md#joining).
+For the rules as they stand, see Joining.
 - [two-time-lines](two-time-lines.md): two time lines served at once.
 - [two-frozen-machines](two-frozen-machines.md): two frozen machines served a stale strong read.
 - [third-clock-from-a-master](third-clock-from-a-master.md): so did two that were a whole region.

@@ -13,7 +13,7 @@ since damage to them reads as a reboot, which is safe.
 
 ## What it costs
 The format has changed. A file with no checksum cannot be checked, so the reference refuses to start on it, says why, and leaves it alone.
-[The runbook](../../docs/runbook.md#no-reference-is-active) has the way on. A file that is edited by hand now counts as damaged.
+The runbook has the way on. A file that is edited by hand now counts as damaged.
 
 ## The tests
 In `timekeeper/src/reference/file.rs`: `no_flipped_bit_is_believed` flips every bit of a file in turn, and `a_file_from_before_the_checksum_is_refused_by_name_and_left_alone`.

@@ -14,7 +14,7 @@ It is the same in all four. Two machines were enough to serve a line, and nothin
 
 ## The fix
 A clock that has started, stepped or resynchronised serves only once other machines bear it out. It needs two that already serve, or all machines but one, or a majority of every group
-that has waited until the missing clocks must have stopped. [design.md](../../docs/design.md#joining) has the rules, `engine/src/lane/joining.rs` the code, and `models/joining.pml` the model.
+that has waited until the missing clocks must have stopped. design.md has the rules, `engine/src/lane/joining.rs` the code, and `models/joining.pml` the model.
 The check only ever refuses more, so the older defences stay behind it.
 
 We tried to let two machines that serve end a clock's pause early, so that a jump of one counter would stay as cheap as it was. The model found a wrong order with that, and it is now a planted fault.

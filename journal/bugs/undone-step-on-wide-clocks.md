@@ -5,7 +5,7 @@
 **How it shows.** In seed 16004868, with three regions and error bounds of 8.8 ms, all sources stepped back by 574 ms and later forward again. One node had been paused, and so had left the first line only 5.4 s before.
 It refused for 6.3 s after the second step, where the others served within their second. Seeds 16016468 and 771002204 are alike.
 
-**The cause.** An answer from another region is slow, and counts at once only if it could not [hide the step](../../docs/design.md#joining). A clock measures that step against every line that it has left in the last 6.1 s (`Runs::begin` in `clock/src/client/runs.rs`).
+**The cause.** An answer from another region is slow, and counts at once only if it could not hide the step. A clock measures that step against every line that it has left in the last 6.1 s (`Runs::begin` in `clock/src/client/runs.rs`).
 The first line overlapped the new one, and drift had widened it past the 10 ms limit. So it no longer showed that the two are the same line, and the step counted as zero.
 The node then waited until every clock must have followed, as it does after a small step.
 
