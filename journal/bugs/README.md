@@ -422,6 +422,7 @@ For the rules as they stand, see [policy.md](../../docs/policy.md#a-sick-node).
 - [starved-payers-test](starved-payers-test.md): a few starved payers blocked a merchant's reads.
 - [worst-symptom](worst-symptom.md): a starved node kept its leads across regions.
 - [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
+- [stalls-taken-for-a-pause](stalls-taken-for-a-pause.md) †: two links that stalled together hid a node that lost packets.
 - [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
 - [sick-after-overload](sick-after-overload.md): the last node to recover from an overload fell sick.

@@ -33,6 +33,8 @@ const WINDOWS: usize = 20;
 const LATE_WINDOWS: usize = 3;
 /// A busy host makes healthy threads wait for less than this, and TCP waits longer to send again.
 const STALL: Span = Span::from_millis(150);
+/// Stalls of the links to so many peers are too many for one bad peer and one mishap of another.
+const STALLED_PEERS: usize = 3;
 /// A sick lane is this many times as late as its peers...
 const RATIO: i64 = 4;
 /// ...and its answers are at least this late, or its writes [`timing::DISK_STALLED`]. Its turns are
@@ -159,11 +161,20 @@ impl PeerLatency {
     }
 }
 
-/// By peer node: the windows in which a link to it stalled, and the longest stall. Lost packets stall
-/// one link at a time, each too seldom to tell by itself, so all are taken together.
+/// The stalls of the links to one peer node.
+#[derive(Default)]
+struct PeerStalls {
+    /// A bit for each window with one.
+    windows: u32,
+    /// The same for those that no pause of either end explains.
+    unexplained: u32,
+    longest: Span,
+}
+
+/// Lost packets stall one link at a time, each too seldom to tell by itself, so all are taken together.
 #[derive(Default)]
 struct Stalls {
-    by_peer: BTreeMap<NodeId, (u32, Span)>,
+    by_peer: BTreeMap<NodeId, PeerStalls>,
     /// The most [`PeerLatency::late_windows`] of those links.
     late_windows: usize,
 }
@@ -174,19 +185,31 @@ impl Stalls {
         if longest > Span::ZERO {
             let known = self.by_peer.entry(peer).or_default();
             self.late_windows = self.late_windows.max(trips.late_windows());
-            *known = (known.0 | trips.stalls(), known.1.max(longest));
+            known.windows |= trips.stalls();
+            known.unexplained |= trips.stalls() & !trips.pauses;
+            known.longest = known.longest.max(longest);
         }
     }
 
+    fn has_occasions(&self, windows: u32, occasions: usize) -> bool {
+        // The news of one pause takes a few windows to come in.
+        let after_one =
+            |it: u32, _| it.unbounded_shr(it.trailing_zeros() + self.late_windows as u32);
+        (1..occasions).fold(windows, after_one) > 0
+    }
+
     /// Zero unless there were stalls on so many `occasions`, whichever one peer is left out.
+    /// If [`STALLED_PEERS`] have had stalls that were no pauses, the occasions of all count together.
     fn lateness(&self, occasions: usize, excused: u32) -> Span {
+        let all = self.by_peer.values().fold(0, |all, it| all | it.windows);
+        let stalled = self.by_peer.values().filter(|it| it.unexplained & !excused != 0);
+        let is_widespread =
+            stalled.count() >= STALLED_PEERS && self.has_occasions(all & !excused, occasions);
         let without = |peer: &NodeId| {
             let rest = self.by_peer.iter().filter(|it| it.0 != peer).map(|it| it.1);
-            let (windows, longest) = rest.fold((0, Span::ZERO), |a, b| (a.0 | b.0, a.1.max(b.1)));
-            // The news of one pause takes a few windows to come in.
-            let after_one =
-                |it: u32, _| it.unbounded_shr(it.trailing_zeros() + self.late_windows as u32);
-            if (1..occasions).fold(windows & !excused, after_one) > 0 {
+            let (windows, longest) =
+                rest.fold((0, Span::ZERO), |a, b| (a.0 | b.windows, a.1.max(b.longest)));
+            if is_widespread || self.has_occasions(windows & !excused, occasions) {
                 longest
             } else {
                 Span::ZERO
@@ -572,6 +595,23 @@ fn wait_for_a_core(withheld: i64, count: i64) -> Span {
 fn middle<T: Copy + Ord>(mut all: Vec<T>, is_upper: bool) -> Option<T> {
     all.sort_unstable();
     all.get((all.len() + usize::from(is_upper)).checked_sub(1)? / 2).copied()
+}
+
+#[test]
+fn stalls_to_three_peers_count_unless_a_pause_or_one_occasion_explains_them() {
+    let is_late = |windows: &[u32], pauses: u32| {
+        let of = |&windows: &u32| PeerStalls {
+            windows,
+            unexplained: windows & !pauses,
+            longest: STALL * 2,
+        };
+        let by_peer = (0..).zip(windows.iter().map(of)).collect();
+        Stalls { by_peer, late_windows: LATE_WINDOWS }.lateness(2, 0) > Span::ZERO
+    };
+    assert!(is_late(&[0b10_0000, 0b1, 0b1], 0));
+    assert!(!is_late(&[0b10_0001, 0b1, 0b1], 0b1), "one bad peer and a pause");
+    assert!(!is_late(&[0b10, 0b1, 0b1], 0), "one occasion");
+    assert!(!is_late(&[0b10_0001, 0b1], 0), "one bad peer and one other stall");
 }
 
 /// Two idle nodes on one core, whose ticks fall together.
