@@ -40,6 +40,9 @@ pub(super) struct Source {
     pub lags: Lags,
     /// How far the offset may be from that of a master which has booked the same steps.
     doubt: Span,
+    /// The sample that showed its last step, and the most that `doubt` need be after the steps so far.
+    #[borsh(skip)]
+    stairs: Option<(Estimate, Span)>,
     /// The largest step that it can have missed since `turned`, and in the spell before.
     missed: [Span; 2],
     turned: Option<Monotonic>,
@@ -62,7 +65,10 @@ impl Source {
             Some(_) => None,
         };
         if let Some(step) = step {
-            self.book(step * -1, before.error_bound() + said.error_bound());
+            let error = before.error_bound() + said.error_bound();
+            let most = self.doubt_after_stairs(sample, step, error);
+            self.book(step * -1, error);
+            (self.doubt, self.stairs) = (self.doubt.min(most), Some((sample, most)));
             self.stepped = (step.abs() > SLIP_MAX).then_some(now).or(self.stepped);
             self.lags = self.lags.after(step);
         }
@@ -80,6 +86,20 @@ impl Source {
         });
         self.recent.add(said.shifted(self.others.0).hull(said.shifted(self.others.1)), now);
         step
+    }
+
+    /// Each step is measured from about where the last one ended, so the errors of the samples between them cancel.
+    /// What adds up is how far the source has moved unbooked, and the counter's drift.
+    fn doubt_after_stairs(&self, sample: Estimate, step: Span, error: Span) -> Span {
+        let Some((last, most)) = self.stairs else {
+            // It may also miss a step before the first, and one after the last.
+            return self.doubt + error + (error * 2).max(self.missed[0]).max(self.missed[1]);
+        };
+        let (said, ended) = (sample.interval, last.project(sample.at));
+        let unbooked = (said.middle() - ended.middle() - step).abs();
+        let drift = ended.error_bound() - last.interval.error_bound();
+        let widened = (said.width() - last.interval.width()).max(Span::ZERO);
+        most + unbooked + drift + widened * 2
     }
 
     /// Adds `by` to the offset, where the right amount is known only within `error`.
@@ -103,7 +123,7 @@ impl Source {
     pub fn take_over(&mut self, offset: Span, doubts: Doubts) {
         self.set_offset(offset, doubts.spread);
         self.lags = self.lags.merged(doubts.lags);
-        (self.doubt, self.unwatched) = (Span::ZERO, Span::ZERO);
+        (self.doubt, self.stairs, self.unwatched) = (Span::ZERO, None, Span::ZERO);
         self.missed = [doubts.blindness, Span::ZERO];
     }
 
@@ -142,6 +162,7 @@ impl Source {
     pub fn see_again(&mut self, offsets: impl Iterator<Item = Span>, now: Monotonic) {
         let furthest = offsets.map(|it| (it - self.offset).abs()).max().unwrap_or_default();
         self.doubt = self.blindness(now).unwrap_or(self.doubt).min(furthest);
+        self.stairs = None;
         if self.turned.is_none_or(|at| !(at..at + NEWS_MAX).contains(&now)) {
             (self.missed, self.turned) = ([Span::ZERO, self.missed[0]], Some(now));
         }
@@ -230,4 +251,21 @@ impl Doubts {
             },
         )
     }
+}
+
+#[test]
+fn the_doubt_of_many_steps_grows_only_by_what_hid_between_them() {
+    let doubt_after = |steps: &[i64]| {
+        let (mut source, mut at) = (Source::default(), Monotonic::ZERO);
+        let mut time = meridian_time::Timestamp::ZERO + Span::from_secs(1_000);
+        for &step in [0].iter().chain(steps) {
+            (at, time) = (at + Span::from_millis(100), time + Span::from_millis(100 + step));
+            let interval = Interval::point(time).widened(Span::from_millis(4));
+            source.hear(Estimate { at, interval, drift: Drift::UNDER_SERVERS }, None);
+        }
+        source.doubt.as_nanos() / 1_000_000
+    };
+    assert_eq!(doubt_after(&[10]), 8);
+    assert_eq!(doubt_after(&[10; 9]), 24);
+    assert_eq!(doubt_after(&[10, 10, 10, 10, 6, 10, 10, 6, 10, 10]), 36);
 }
