@@ -52,6 +52,21 @@ Release 0.4.0 survived none of these runs. It promised order only for steps with
 | 37887, 38929 | Four of seven sources disagreed with three. The four kept their time for a restart, and the three chose another, so neither had five. | A master keeps its source's time only while no more than `liars` contradict it. |
 | 23834 | Two masters followed their own clocks and two a far region, and a quorum was three. The first draft of the lags brought this out. | A clock is preferred to a far region only if a quorum will follow it. |
 | 252, of the ledger's seeds | A master kept one range of lags for each sign. Steps of +6, −12 and +6 s made those reach down to 1 ms, so any blindness widened the covers, and nodes stopped. | It keeps up to six separate ranges. |
+| 3492 and 3388, of the ledger's | Five stairs of 14 or 10 ms were put back. Each step added a source's width to the doubt of the offset, which reached 73 and 62 ms. So every master took itself for blind to the whole flight, and covered it both ways. | The errors of the samples between steps cancel. The doubt of a flight is at most three widths, plus the drift and what the source moved unbooked. |
+
+## Stops that are the price
+
+Two of the ledger's seeds still stop, in the way that the known issues list.
+
+| seed | what the masters held at the stop |
+|---|---|
+| 476 | Stairs of 13.5 ms did hide, in sources 15.4 ms wide, and were put back in one step of 67 ms. With all sources equal again, one region's offset was −41 ms and the others' −14 ms. Blindness was 46 to 73 ms, with or without the rule above. |
+| 3388 | With that rule it outlasts its stairs, but keeps their lags of up to 48 ms, as they were put back. A region then loses power and sets its clocks from afar. It is blind by 53 ms: the distance, and the 41 ms of the blindest master that it follows. Its cover is then 110.1 ms. |
+
+We have not proved those figures the least that order allows, and a finer account of blindness might save 3388.
+The simulated operator now does what the runbook says. If the cluster has not come to rest 45 s after the last fault, and all sources agree with no step to come, it settles once the masters that say that they await a step.
+The limit of 90 s stands. The path is counted as "masters settled by the operator". Seed 3492 needs no operator.
 
 **Checked by** fresh seeds of the masters' world. Those from 1,000,000,000 on draw only steps that one region sees first, beside outages of all kinds.
 Before the last fix, 8,000 ordinary ones and 3,000 with trusted disks passed, and one of 4,000 of those failed. After it, 6,300 of those and 2,000 ordinary ones passed.
+With the rule for flights of steps, 1,200 ordinary ones and 490 of those passed.
