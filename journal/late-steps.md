@@ -66,6 +66,7 @@ Two of the ledger's seeds still stop, in the way that the known issues list.
 We have not proved those figures the least that order allows, and a finer account of blindness might save 3388.
 The simulated operator now does what the runbook says. If the cluster has not come to rest 45 s after the last fault, and all sources agree with no step to come, it settles once the masters that say that they await a step.
 The limit of 90 s stands. The path is counted as "masters settled by the operator". Seed 3492 needs no operator.
+A second reader found that this alone would hide any new stop of the kind. So the test of the seeds fails if any seed but these two needs the operator.
 
 **Checked by** fresh seeds of the masters' world. Those from 1,000,000,000 on draw only steps that one region sees first, beside outages of all kinds.
 Before the last fix, 8,000 ordinary ones and 3,000 with trusted disks passed, and one of 4,000 of those failed. After it, 6,300 of those and 2,000 ordinary ones passed.

@@ -11,6 +11,7 @@ None of these has been tried.
 - `restore --name` passes over a `.end` note that appears after `init --from`.
 
 ## Could stop or slow something
+- In seed 316 a region refuses for 11 s after its masters reboot beside a step of 96 ms. It was not traced further.
 - 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.
 - In one of 288 seeds in which a node kept losing archived objects amid other faults, a refund never ended. It was not traced.
 - `status` can call a node whole for a minute after [it has lost the archive's store](bugs/leader-without-the-store.md).
@@ -31,6 +32,7 @@ None of these has been tried.
 - [An aged ledger](aged-ledger.md) is slow for its first seconds after a start, and probably after a change of leader.
 
 ## Could mislead an operator
+- Among four nodes or more, one retransmission and then a brief stall of three links can [put a healthy node on probation](bugs/stalls-taken-for-a-pause.md), by reading.
 - The console says "All is well" with one of three references dead, since it does not ask them.
 - `backup status` ignores a series' `.end` until the next series is complete.
 - `status` blames the network and the clocks if hosts have restored different times. `audit --transfers` asks for a correcting transfer even for a late leg whose money is right.
@@ -42,6 +44,7 @@ None of these has been tried.
 | A node refuses most requests for a group with two disks at over 400 ms. | At 500 ms, twelve transfers in turn were all confirmed. |
 
 ## Checks that are missing or weak
+- The cap on the doubt of many steps is [not in `late.pml`](late-steps.md). The known bug of a kill under a heavy load is satisfied by a pause too, so it may never come to its kill.
 - One audit of the upgrade, on a busy machine, found 0.4.0's time 22 to 27 ms behind the recorder's until the upgrade. Its references probably took their first time under load, but that is not proved.
 - The simulator's books are mostly too small to have parts, so few seeds crash or rot beside them.
 - No master has followed a real PTP device.

@@ -107,6 +107,8 @@ impl Source {
         let spread = self.spread();
         self.offset += by;
         self.doubt += error;
+        // The errors of steps cancel only while nothing else moves the offset.
+        self.stairs = None;
         let (mut least, mut most) = (self.others.0 + by - error, self.others.1 + by + error);
         if by.abs() <= UNSEEN_MAX + error {
             (least, most) = (least.min(self.others.0), most.max(self.others.1));
