@@ -606,6 +606,9 @@ impl<B: Book> Group<B> {
             wallets: self.ledger.book.wallets(),
             saved_bytes: self.ledger.book.saved_bytes(),
             open_prepares: self.ledger.state.prepared.len(),
+            first_prepare: (self.ledger.state.prepared.iter())
+                .find(|(_, it)| it.committed.is_none())
+                .map(|(_, it)| (it.attempt.owner, it.stamp)),
             records: self.ledger.records_applied,
             on_loan: role == Role::Leader && replica.is_on_loan(lane.view()),
             is_disputed: self.comparison.is_disputed,

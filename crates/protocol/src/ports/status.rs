@@ -190,6 +190,8 @@ pub struct GroupStatus {
     /// What its book takes on disk.
     pub saved_bytes: u64,
     pub open_prepares: usize,
+    /// The owner and stamp of the first of them that is not posted yet.
+    pub first_prepare: Option<(GroupId, Timestamp)>,
     /// Records applied since this process started: a measure of the group's load.
     pub records: u64,
     /// It leads only because the preferred leader, though up, is sick.

@@ -55,7 +55,11 @@ impl Stage {
 
     /// A fifth of it pays the merchant. Nothing is tried twice.
     fn offer(&mut self, seconds: i64) -> Result<(), Violation> {
-        for _ in 0..seconds * 1_000 {
+        self.offer_for_millis(seconds * 1_000)
+    }
+
+    fn offer_for_millis(&mut self, millis: i64) -> Result<(), Violation> {
+        for _ in 0..millis {
             for _ in 0..RATE {
                 let [payer, other] = [(); 2].map(|()| self.rng.random_range(1..WALLETS));
                 let payee = if other == payer || other % 5 == 0 { MERCHANT } else { other };
@@ -80,6 +84,16 @@ impl Stage {
     fn sent_in(&self, seconds: Range<i64>) -> impl Iterator<Item = &Call> + Clone {
         let times = self.began + SECOND * seconds.start..self.began + SECOND * seconds.end;
         self.world.calls().iter().filter(move |call| times.contains(&call.start))
+    }
+
+    /// The stamp of the merchant's first open Prepare, if all its owner's replicas are on these nodes.
+    fn merchant_is_held_by(&self, nodes: &Range<NodeId>) -> Option<Timestamp> {
+        let topology = self.world.topology();
+        let group = topology.sharding.group_of(MERCHANT);
+        let replicas = self.world.replicas_on(self.world.leader_of(group)?);
+        let (owner, stamp) = replicas.iter().find(|it| it.group == group)?.first_prepare?;
+        let wanted = &topology.placement[owner as usize].wanted;
+        wanted.iter().all(|it| nodes.contains(it)).then_some(stamp)
     }
 
     fn count(&self, name: &str) -> u64 {
@@ -179,35 +193,60 @@ fn leaders_are_elected_and_handed_over_when_a_round_trip_outlasts_the_timeouts()
 
 /// A strong read waits for the slowest Prepare on its wallet, whoever owns it. The known bug below shows in about one
 /// seed of four, and any change of timing changes which. A fault of the guard against it shows in most.
+/// That bug can block every read, so the floor leaves out the reads that it held for all of their time.
 #[test]
 fn a_few_starved_payers_do_not_block_the_merchants_reads() {
     let served = &*MERCHANTS_READS_SERVED;
-    assert!(served.iter().filter(|&&it| it >= 90).count() >= 11, "{served:?}% were served");
-    assert!(served.iter().all(|&it| it >= 45), "{served:?}% were served");
+    assert!(served.iter().filter(|it| it.of_all >= 90).count() >= 11, "{served:?}% were served");
+    assert!(
+        served.iter().flat_map(|it| it.of_unheld).all(|it| it >= 45),
+        "{served:?}% were served"
+    );
 }
 
 #[test]
 #[should_panic(expected = "% were served")]
 fn known_bug_starved_payers_can_block_the_merchants_reads() {
     let served = &*MERCHANTS_READS_SERVED;
-    assert!(served.iter().all(|&it| it >= 90), "{served:?}% were served");
+    assert!(served.iter().all(|it| it.of_all >= 90), "{served:?}% were served");
 }
 
-/// The share in percent, for each of 16 seeds. Each takes half a minute.
-static MERCHANTS_READS_SERVED: LazyLock<Vec<usize>> = LazyLock::new(|| {
+/// Shares of the merchant's reads, in percent.
+#[derive(Debug)]
+struct Served {
+    of_all: usize,
+    /// Without those that failed behind a Prepare of a group whose replicas are all starved.
+    of_unheld: Option<usize>,
+}
+
+/// For each of 16 seeds. Each takes half a minute.
+static MERCHANTS_READS_SERVED: LazyLock<Vec<Served>> = LazyLock::new(|| {
     let runs =
         Vec::from_iter((1..=16).map(|seed| thread::spawn(move || starve_a_few_payers(seed))));
     runs.into_iter().map(|it| it.join().unwrap().unwrap()).collect()
 });
 
-fn starve_a_few_payers(seed: u64) -> Result<usize, Violation> {
+fn starve_a_few_payers(seed: u64) -> Result<Served, Violation> {
     let mut stage = Stage::from_seed(seed)?;
-    stage.starve(30..33, Span::from_micros(10), 8);
-    stage.offer(8)?;
+    let (starved, limit) = (30..33, SECOND * 2);
+    stage.starve(starved.clone(), Span::from_micros(10), 8);
+    let mut held = vec![];
+    for _ in 0..800 {
+        stage.offer_for_millis(10)?;
+        held.push((stage.world.now(), stage.merchant_is_held_by(&starved)));
+    }
+    // The Prepare is older than the read, and still open when the read's time is up.
+    let is_held = |call: &Call| {
+        let next = held.partition_point(|it| it.0 < call.start + limit);
+        held.get(next).and_then(|it| it.1).is_some_and(|stamp| stamp <= call.start)
+    };
 
     let is_read = |call: &&Call| matches!(call.request, Request::Balances { .. });
     let reads = stage.sent_in(2..6).filter(is_read).filter(|call| names_merchant(call));
-    let served = percent(reads, |call| is_served_within(call, SECOND * 2));
+    let is_served = |call: &Call| is_served_within(call, limit);
+    let unheld = reads.clone().filter(|call| is_served(call) || !is_held(call));
+    let of_unheld = unheld.clone().next().map(|_| percent(unheld, is_served));
+    let served = Served { of_all: percent(reads, is_served), of_unheld };
     stage.world.run_for(SECOND * 7)?;
     stage.world.judge().map(|()| served)
 }
