@@ -44,6 +44,8 @@ None of these has been tried.
 | A node refuses most requests for a group with two disks at over 400 ms. | At 500 ms, twelve transfers in turn were all confirmed. |
 
 ## Checks that are missing or weak
+- `restart.pml` finds no fault with `FORGETS_RESTARTS` among five trusted masters, at the size that it can explore. So that rule rests on [argument](trusted-masters.md) alone.
+- In the test of a few starved payers, seed 9 serves 59% of the merchant's reads, and the listed bug does not explain it.
 - The cap on the doubt of many steps is [not in `late.pml`](late-steps.md). The known bug of a kill under a heavy load is satisfied by a pause too, so it may never come to its kill.
 - One audit of the upgrade, on a busy machine, found 0.4.0's time 22 to 27 ms behind the recorder's until the upgrade. Its references probably took their first time under load, but that is not proved.
 - The simulator's books are mostly too small to have parts, so few seeds crash or rot beside them.
