@@ -16,8 +16,10 @@ use meridian_time::{Monotonic, Timestamp};
 
 use super::asking::is_unanswered_for_too_long;
 use super::calls::{Call, Part, Stage};
+use super::leaving::{reply, reply_with_outcome, wait_ends};
 use super::slots::{IdKind, Numbered, Slots};
-use super::{Admitted, Front, Life, overdue, reply, reply_with_outcome, wait_ends};
+use super::sweep::{Life, overdue};
+use super::{Admitted, Front};
 use crate::lane::Lane;
 
 /// So many builders are kept for their memory.

@@ -15,8 +15,11 @@ use meridian_protocol::wire::{Answer, CallId, LedgerMessage, Query, ReadMode, Sl
 use meridian_time::{Monotonic, Timestamp};
 
 use super::asking::{is_unanswered_for_too_long, put_off};
+use super::leaving::{reply, wait_ends};
 use super::slots::Slots;
-use super::{Admitted, Front, Life, overdue, reply, wait_ends};
+use super::stamping::refusal_of_stamp;
+use super::sweep::{Life, overdue};
+use super::{Admitted, Front};
 use crate::lane::Lane;
 use batch::{Batch, Hints, Kind, Known, Leaving, Stage};
 
@@ -136,12 +139,8 @@ impl Front {
         if stamp <= batch.seen || !self.revoked.is_empty() {
             let refusals = batch.reads.iter().zip(0..).filter(|it| it.0.missing > 0).filter_map(
                 |(it, read)| {
-                    let refusal = super::refusal_of_stamp(
-                        &self.revoked,
-                        it.admitted.token,
-                        it.admitted.seen,
-                        stamp,
-                    );
+                    let refusal =
+                        refusal_of_stamp(&self.revoked, it.admitted.token, it.admitted.seen, stamp);
                     Some((read, refusal?))
                 },
             );

@@ -1,0 +1,112 @@
+//! Every few milliseconds the front sends again what is due, and fails what has taken too long.
+
+use meridian_model::{Failure, Refusal, Reply, Request};
+use meridian_protocol::timing;
+use meridian_protocol::wire::CallId;
+use meridian_time::{Monotonic, Timestamp};
+
+use super::asking::resend_if_due;
+use super::calls::{Call, Stage};
+use super::leaving::{refuse, reply};
+use super::slots::IdKind;
+use super::{Front, stale};
+use crate::lane::Lane;
+
+/// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
+const RESENDS_PER_SWEEP: usize = 1_024;
+
+impl Front {
+    /// Sends again what is due, and fails what has taken too long.
+    pub fn sweep(&mut self, lane: &mut Lane, is_rerouted: bool) {
+        let groups = lane.turn.config.topology.sharding.groups;
+        let is_leaderless = |group| group < groups && lane.peers.routes.leader(group).is_none();
+        self.admission.expect_backlog(lane.turn.now, is_leaderless);
+        let new_leaders = std::mem::take(&mut lane.peers.routes.new_leaders);
+        self.admission.count_new_leaders(lane.turn.now, new_leaders);
+        self.admission
+            .sweep(lane.turn.now, |arrival, refusal| refuse(lane, arrival.ticket, refusal));
+        let (mut failed, mut moved) = (vec![], vec![]);
+        let concerns_all = is_rerouted || self.has_more_to_resend || lane.order.clock.is_err();
+        let time = if concerns_all { Monotonic::MAX } else { lane.turn.now };
+        let (mut resent, has_section_ended) = self.sweep_sections(lane, time, RESENDS_PER_SWEEP);
+        for call in self.calls.due_by(time, lane.turn.now + lane.turn.profile.between_looks) {
+            if let Some(failure) = overdue(lane, Life::of(call)) {
+                failed.push((call.id, failure));
+            } else if let Some(oldest) = stale::move_back(lane, call) {
+                moved.push((call.id, oldest));
+            } else if let Stage::Asking(asking) = &call.stage
+                && resent < RESENDS_PER_SWEEP
+            {
+                resent +=
+                    (0..asking.parts.len()).filter(|&part| resend_if_due(lane, call, part)).count();
+            }
+        }
+        // Reads have their own portion, so that neither kind waits for the other's.
+        let (reads_resent, has_read_failed) = self.sweep_reads(lane, time, RESENDS_PER_SWEEP);
+        self.has_more_to_resend = resent.max(reads_resent) >= RESENDS_PER_SWEEP;
+        for (id, oldest) in moved {
+            let id = self.calls.renumber(id);
+            self.start(lane, id, oldest);
+        }
+        for &(id, ref failure) in &failed {
+            self.fail(lane, id, failure.clone());
+        }
+        if !failed.is_empty() || has_read_failed || has_section_ended {
+            let Self { calls, reads, transfers, .. } = self;
+            let mut is_kept = |id| match IdKind::of(id) {
+                IdKind::Call => calls.get(id).is_some(),
+                IdKind::Reads => reads.get(id).is_some(),
+                IdKind::Section => transfers.arrived(id).is_some(),
+            };
+            self.witnesses.retain(&mut is_kept);
+            lane.order.gate.retain(is_kept);
+        }
+        self.calls.tidy();
+    }
+
+    pub(super) fn fail(&mut self, lane: &mut Lane, id: CallId, failure: Failure) {
+        if let Some(&mut Call { window: Some(window), token, .. }) = self.calls.get(id) {
+            self.admission.abandon(window, token);
+        }
+        reply(lane, self.finish(id).0, Reply::Failed(failure));
+    }
+}
+
+/// What decides whether a request has taken too long.
+#[derive(Clone, Copy)]
+pub struct Life {
+    pub arrived: Monotonic,
+    pub deadline: Timestamp,
+    pub is_stamping: bool,
+    pub writes: bool,
+}
+
+impl Life {
+    fn of(&Call { arrived, deadline, ref stage, ref request, .. }: &Call) -> Self {
+        let writes = matches!(request, Request::Transfer(_) | Request::Open { .. });
+        Self { arrived, deadline, is_stamping: matches!(stage, Stage::Stamping), writes }
+    }
+}
+
+pub(super) fn overdue(
+    lane: &Lane,
+    Life { arrived, deadline, is_stamping, writes }: Life,
+) -> Option<Failure> {
+    let age = lane.turn.now - arrived;
+    let has_expired = lane.order.clock.is_ok_and(|own| deadline < own.earliest);
+    let patience = timing::STAMP_DEADLINE + lane.peers.links.lags.usual() * 2;
+    match (is_stamping, lane.order.clock) {
+        (true, Err(refusal)) => Some(Refusal::Clock(refusal).into()),
+        (true, _) if age > patience => Some(Refusal::NoWitness.into()),
+        (true, _) if has_expired => Some(Refusal::Expired.into()),
+        // A leader may have begun a write by now, and will resolve it whether or not anyone waits.
+        // With our gate shut, the client does better to ask another node.
+        _ if has_expired
+            || age > timing::REQUEST_DEADLINE
+            || lane.turn.now - lane.order.clock_well_at > timing::CLOCK_GRACE =>
+        {
+            Some(if writes { Failure::Unknown } else { Refusal::Unavailable.into() })
+        }
+        _ => None,
+    }
+}
