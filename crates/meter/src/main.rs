@@ -7,18 +7,19 @@ mod profile;
 mod run;
 mod traffic;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
 use meridian_bench::Workload;
 use meridian_model::REFERENCE_BYTES_MAX;
+use rustix::time::{ClockId, clock_gettime};
 
 use profile::Profile;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BASELINE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/baseline.json");
 const RISE_MAX: f64 = 0.01;
@@ -40,7 +41,7 @@ struct Args {
     /// Also simulate a cache of 2 MiB and count its misses, which takes longer.
     #[arg(long)]
     cache: bool,
-    /// Count no instructions, and so run at full speed, as for another profiler.
+    /// Run at full speed, and report the CPU time in place of the instructions.
     #[arg(long, conflicts_with_all = ["functions", "cache"])]
     native: bool,
     /// Fail if any figure is over 1% above the baseline.
@@ -94,7 +95,7 @@ fn main() -> anyhow::Result<()> {
     }
     let folder = tempfile::tempdir()?;
     let counts = if args.native {
-        run::run(&args.case, folder.path(), |_| Ok(()))?
+        time(&args.case, folder.path())?
     } else {
         let profile = Profile::take(folder.path(), args.cache)?;
         let mut counts: run::Counts =
@@ -107,6 +108,20 @@ fn main() -> anyhow::Result<()> {
         counts.counters.iter().for_each(|(name, each)| println!("{each:>12.4}  {name}"));
     }
     conclude(&args, &counts.figures)
+}
+
+/// With the heap of a node, and so with its huge pages.
+fn time(case: &Case, folder: &Path) -> anyhow::Result<run::Counts> {
+    meridian_heap::keep_freed_memory();
+    meridian_heap::warm_up(run::NODES * case.lanes);
+    let spent = Cell::new(Duration::ZERO);
+    let mut counts = run::run(case, folder, |_| {
+        let now = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
+        now.map(|now| spent.set(now - spent.get())).map_err(io::Error::other)
+    })?;
+    let nanos = per_transfer(spent.get().as_nanos() as u64, counts.transfers);
+    counts.figures.insert("CPU, ns".into(), nanos);
+    Ok(counts)
 }
 
 fn conclude(args: &Args, figures: &Figures) -> anyhow::Result<()> {

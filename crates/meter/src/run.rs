@@ -22,7 +22,7 @@ use crate::profile::{AFTER, BEFORE};
 use crate::traffic::{Batch, Traffic};
 use crate::{Case, Figures, per_transfer};
 
-const NODES: NodeId = 3;
+pub const NODES: NodeId = 3;
 /// For the groups to elect their leaders.
 const SETTLING: Span = Span::from_secs(5);
 /// For the last answers.
