@@ -225,6 +225,12 @@ pub trait Book {
     fn wallets(&self) -> u32;
     fn find(&self, wallet: WalletId) -> Option<Slot>;
     fn account(&self, slot: Slot) -> Account;
+    /// Replaces `found` with each wallet's slot and account. For many it is far quicker, and leaves them in the cache.
+    fn find_all(&self, wallets: &[WalletId], found: &mut Vec<Option<(Slot, Account)>>) {
+        found.clear();
+        found
+            .extend(wallets.iter().map(|&it| self.find(it).map(|slot| (slot, self.account(slot)))));
+    }
     /// Hints that `slot` is about to be used.
     fn prefetch(&self, _slot: Slot) {}
     /// Hints that [`Book::find`] is about to be called. It takes two cache misses, one after the
@@ -313,6 +319,13 @@ pub trait Book {
     }
     /// Asked for every new transfer, so a miss must be cheap.
     fn decision(&self, identity: Identity) -> Result<Option<Decision>, Unreadable>;
+    /// Replaces `are_new` with whether each surely has no decision. It says no if it would have to wait for the disk.
+    fn are_new(&self, identities: &[Identity], are_new: &mut Vec<bool>) {
+        let is_new =
+            |&it| self.page_in(Read::Decision(it)).is_none() && self.decision(it) == Ok(None);
+        are_new.clear();
+        are_new.extend(identities.iter().map(is_new));
+    }
     /// The first decisions above `after` and at or below `until`, up to the one with which their
     /// [`journal_rows`] reach `limit`.
     fn journal(

@@ -80,6 +80,28 @@ impl Book for NodeBook {
         self.ask("the account", |it| it.account(slot))
     }
 
+    fn find_all(&self, wallets: &[WalletId], found: &mut Vec<Option<(Slot, Account)>>) {
+        *found = self.ask("the wallets", |book| {
+            let mut found = vec![];
+            book.find_all(wallets, &mut found);
+            found
+        });
+    }
+
+    fn are_new(&self, identities: &[Identity], are_new: &mut Vec<bool>) {
+        let Some(RealBook { book, group, store }) = self.real() else {
+            return self.model.are_new(identities, are_new);
+        };
+        book.are_new(identities, are_new);
+        for (&identity, is_new) in identities.iter().zip(are_new) {
+            let due = self.model.decision(identity);
+            if *is_new && matches!(due, Ok(Some(_))) && self.model.quarantined().is_none() {
+                store.complain(format!("group {group} takes {identity:?} for new"));
+            }
+            *is_new &= due.is_ok();
+        }
+    }
+
     fn prefetch(&self, slot: Slot) {
         self.real().inspect(|it| it.book.prefetch(slot));
     }

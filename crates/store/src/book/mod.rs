@@ -32,9 +32,9 @@ use meridian_model::{
 };
 use meridian_time::Timestamp;
 
-use crate::cache::Patience::Wait;
+use crate::cache::Patience::{CacheOnly, Wait};
 use crate::codec::{self, Opening};
-use crate::memory::{Guide, Memtable, Tallies, Visitor, Wallets};
+use crate::memory::{FETCHED_AT_ONCE, Guide, Memtable, Tallies, Visitor, Wallets};
 use crate::runs::Bookmarks;
 pub use archive_scrub::ArchiveHealth;
 pub(crate) use firsts::{Bounds, Encoded, Firsts};
@@ -185,6 +185,10 @@ impl meridian_engine::Book for Book {
     #[inline(always)]
     fn account(&self, slot: Slot) -> Account {
         self.wallets.account(slot)
+    }
+
+    fn find_all(&self, wallets: &[WalletId], found: &mut Vec<Option<(Slot, Account)>>) {
+        self.wallets.find_all(wallets, found);
     }
 
     #[inline]
@@ -428,6 +432,31 @@ impl meridian_engine::Book for Book {
         }
     }
 
+    fn are_new(&self, identities: &[Identity], are_new: &mut Vec<bool>) {
+        are_new.clear();
+        are_new.resize(identities.len(), true);
+        let Past { frozen, edition, bookmarks, .. } = &mut *self.past.borrow_mut();
+        let (active, runs) = (&mut self.guide.borrow_mut().decisions, &edition.archive);
+        let parts = identities.chunks(FETCHED_AT_ONCE).zip(are_new.chunks_mut(FETCHED_AT_ONCE));
+        for (identities, are_new) in parts {
+            let mut sifted = active.sift(&self.active.decisions, identities, are_new);
+            if let Some((frozen, guide)) = frozen {
+                sifted = sifted.and(guide.decisions.sift(&frozen.decisions, identities, are_new));
+            }
+            if self.wallets.note(sifted).is_none() {
+                are_new.fill(false);
+            }
+            let (sifter, mut doubts) = (&mut bookmarks.sifter, [false; FETCHED_AT_ONCE]);
+            runs.sift(identities, sifter, &mut doubts);
+            for ((&identity, is_new), doubt) in identities.iter().zip(are_new).zip(doubts) {
+                if doubt && *is_new {
+                    *is_new =
+                        matches!(runs.decision(identity, sifter, CacheOnly, || None), Ok(None));
+                }
+            }
+        }
+    }
+
     fn journal(
         &self,
         after: Position,
@@ -447,7 +476,8 @@ impl meridian_engine::Book for Book {
     fn checkpoint(&mut self, state: Arc<[u8]>) {
         self.refresh();
         let frozen = Arc::new(std::mem::take(&mut self.active));
-        let unsaved = self.past.get_mut().frozen.replace((frozen.clone(), self.guide.take()));
+        let guide = self.guide.replace_with(|guide| guide.successor());
+        let unsaved = self.past.get_mut().frozen.replace((frozen.clone(), guide));
         assert!(unsaved.is_none(), "a checkpoint began before the last one was saved");
         self.shelf.save(frozen, state);
     }

@@ -4,26 +4,30 @@
 //! misses the TLB, and a new memtable reuses the last one's pages and takes no page faults.
 
 use std::collections::VecDeque;
-use std::marker::PhantomData;
 use std::ops::{Index, IndexMut};
 use std::thread;
 
-use bytemuck::Pod;
+use bytemuck::{Pod, Zeroable};
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 
-/// Small enough for 2,000 books that each hold a few, and large enough that the tables that point
-/// to the chunks of 40M wallets stay in cache.
-pub const CHUNK_WORDS: usize = 2_048;
-const CHUNK_BYTES: usize = CHUNK_WORDS * 8;
-const WRITE_AHEAD_BYTES: usize = 320;
+/// A row's address comes from a table of its array's chunks. With small chunks that table leaves the cache, and
+/// each row then waits for it before it can even be prefetched. See `journal/stalls-in-the-books.md`.
+pub const CHUNK_BYTES: usize = 512 << 10;
+pub const CHUNK_LINES: usize = CHUNK_BYTES / size_of::<CacheLine>();
+const WRITE_AHEAD_BYTES: usize = 512;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 const REGION_BYTES: usize = 16 << 20;
 /// The free chunks that are kept ready are half as many as are in use, within these bounds. A flood of transfers
 /// can fill pages faster than a virtual machine can give them.
 const RESERVE_CHUNKS_MIN: usize = REGION_BYTES / CHUNK_BYTES * 3 / 4;
 const RESERVE_CHUNKS_MAX: usize = 4 * REGION_BYTES / CHUNK_BYTES;
 
-pub type Chunk = &'static mut [u64; CHUNK_WORDS];
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub struct CacheLine([u64; 8]);
+
+pub type Chunk = &'static mut [CacheLine; CHUNK_LINES];
 
 struct Pool {
     free: VecDeque<Chunk>,
@@ -39,16 +43,20 @@ impl Pool {
 
 static POOL: Mutex<Pool> = Mutex::new(Pool { free: VecDeque::new(), in_use: 0, refilling: false });
 
-fn new_region(touched: bool) -> impl Iterator<Item = Chunk> {
-    let region = MmapMut::map_anon(REGION_BYTES).expect("out of memory");
+fn map(bytes: usize) -> MmapMut {
+    let pages = MmapMut::map_anon(bytes).expect("out of memory");
     // Small pages are only slower.
-    let _ = region.advise(Advice::HugePage);
-    let region = &mut Box::leak(Box::new(region))[..];
+    let _ = pages.advise(Advice::HugePage);
+    pages
+}
+
+fn new_region(touched: bool) -> impl Iterator<Item = Chunk> {
+    let region = &mut Box::leak(Box::new(map(REGION_BYTES)))[..];
     if touched {
         // By hand, because asking the kernel to do it locks the whole address space meanwhile.
         region.iter_mut().step_by(4_096).for_each(|byte| *byte = 1);
     }
-    bytemuck::cast_slice_mut(region).iter_mut()
+    bytemuck::cast_slice_mut(region).as_chunks_mut().0.iter_mut()
 }
 
 /// A chunk that holds whatever its last user left in it.
@@ -80,60 +88,65 @@ pub fn give_back(chunks: impl IntoIterator<Item = Chunk>) {
     }
 }
 
-/// An array of a fixed length, for a background thread to fill. Small ones take no whole chunk.
-pub struct Words {
-    chunks: Vec<Chunk>,
-    rest: Box<[u64]>,
+/// An array of a fixed length in one piece, for a background thread to fill. It begins at a cache line.
+pub enum Words {
+    OnHeap(Box<[CacheLine]>, usize),
+    Mapped(MmapMut),
 }
 
 impl Words {
-    /// They hold anything at first.
-    pub fn new(words: usize) -> Self {
-        let take = |_| {
-            // The reserve is for the lanes.
-            if POOL.lock().free.len() <= RESERVE_CHUNKS_MIN {
-                let chunks = new_region(true);
-                POOL.lock().free.extend(chunks);
+    pub fn zeroed(words: usize) -> Self {
+        match 8 * words {
+            ..HUGE_PAGE_BYTES => {
+                Self::OnHeap(vec![Zeroable::zeroed(); words.div_ceil(8)].into(), words)
             }
-            take_chunk()
-        };
-        let chunks = (0..words / CHUNK_WORDS).map(take).collect();
-        Self { chunks, rest: vec![0; words % CHUNK_WORDS].into() }
+            bytes => Self::Mapped(map(bytes)),
+        }
     }
 
-    /// The words from `at` to the end of their chunk.
     #[inline]
-    pub fn from(&self, at: usize) -> &[u64] {
-        let chunk = self.chunks.get(at / CHUNK_WORDS);
-        &chunk.map_or(&*self.rest, |chunk| &chunk[..])[at % CHUNK_WORDS..]
+    pub fn all(&self) -> &[u64] {
+        match self {
+            Self::OnHeap(lines, words) => &bytemuck::cast_slice(lines)[..*words],
+            Self::Mapped(pages) => bytemuck::cast_slice(pages),
+        }
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut [u64]> {
-        self.chunks.iter_mut().map(|chunk| &mut chunk[..]).chain([&mut *self.rest])
-    }
-}
-
-impl Drop for Words {
-    fn drop(&mut self) {
-        give_back(self.chunks.drain(..));
+    pub fn all_mut(&mut self) -> &mut [u64] {
+        match self {
+            Self::OnHeap(lines, words) => &mut bytemuck::cast_slice_mut(lines)[..*words],
+            Self::Mapped(pages) => bytemuck::cast_slice_mut(pages),
+        }
     }
 }
 
 pub struct Arena<T> {
     chunks: Vec<Chunk>,
     len: u32,
-    rows: PhantomData<T>,
+    /// All its rows, until they would fill half a chunk. A node may have 2,000 small books.
+    few: Vec<T>,
 }
 
 impl<T> Default for Arena<T> {
     fn default() -> Self {
-        Self { chunks: Vec::new(), len: 0, rows: PhantomData }
+        Self { chunks: Vec::new(), len: 0, few: Vec::new() }
     }
 }
 
 impl<T: Pod> Arena<T> {
     const ROWS: usize = CHUNK_BYTES / size_of::<T>();
-    const WORDS: usize = Self::ROWS * size_of::<T>() / 8;
+
+    #[inline(always)]
+    fn rows_of(chunk: &Chunk) -> &[T] {
+        let bytes: &[u8] = bytemuck::cast_slice(&chunk[..]);
+        bytemuck::cast_slice(&bytes[..Self::ROWS * size_of::<T>()])
+    }
+
+    #[inline(always)]
+    fn rows_of_mut(chunk: &mut Chunk) -> &mut [T] {
+        let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut chunk[..]);
+        bytemuck::cast_slice_mut(&mut bytes[..Self::ROWS * size_of::<T>()])
+    }
 
     #[inline]
     pub fn len(&self) -> u32 {
@@ -143,7 +156,7 @@ impl<T: Pod> Arena<T> {
     /// The rows from `index` to the end of their chunk.
     pub fn from(&self, index: u32) -> &[T] {
         let (chunk, at) = (index as usize / Self::ROWS, index as usize % Self::ROWS);
-        let rows = &bytemuck::cast_slice(&self.chunks[chunk][..Self::WORDS])[at..];
+        let rows = &self.chunks.get(chunk).map_or(&self.few[..], Self::rows_of)[at..];
         &rows[..rows.len().min((self.len - index) as usize)]
     }
 
@@ -152,24 +165,48 @@ impl<T: Pod> Arena<T> {
         (0..self.len).step_by(Self::ROWS).map(|first| self.from(first))
     }
 
+    /// Past the end, it is any row or none.
+    #[inline(always)]
+    pub fn place(&self, index: u32) -> Option<&T> {
+        match self.chunks.get(index as usize / Self::ROWS) {
+            Some(chunk) => Some(&Self::rows_of(chunk)[index as usize % Self::ROWS]),
+            None => self.few.get(index as usize),
+        }
+    }
+
+    /// Any index will do.
+    #[inline(always)]
+    pub fn prefetch(&self, index: u32) {
+        self.place(index).inspect(|&row| meridian_model::prefetch_beyond(row, 0));
+    }
+
     /// Returns the row's index.
     #[inline(always)]
     pub fn push(&mut self, row: T) -> u32 {
         let index = self.len;
-        self.len = index.checked_add(1).expect("an arena holds under 2^32 rows");
-        let (chunk, at) = (index as usize / Self::ROWS, index as usize % Self::ROWS);
-        if at == 0 {
-            self.grow();
-        }
-        let place = &mut bytemuck::cast_slice_mut(&mut self.chunks[chunk][..Self::WORDS])[at];
+        let place = match self.chunks.get_mut(index as usize / Self::ROWS) {
+            Some(chunk) => &mut Self::rows_of_mut(chunk)[index as usize % Self::ROWS],
+            None => self.grow(),
+        };
         meridian_model::prefetch_beyond(place, WRITE_AHEAD_BYTES);
         *place = row;
+        self.len = index + 1;
         index
     }
 
+    /// Returns the place of the next row.
     #[cold]
-    fn grow(&mut self) {
+    fn grow(&mut self) -> &mut T {
+        if (self.len as usize) < Self::ROWS / 2 {
+            self.few.push(T::zeroed());
+            return &mut self.few[self.len as usize];
+        }
+        assert!(self.len < u32::MAX - Self::ROWS as u32, "an arena holds under 2^32 rows");
         self.chunks.push(take_chunk());
+        let rows = Self::rows_of_mut(self.chunks.last_mut().expect("it was just pushed"));
+        let few = std::mem::take(&mut self.few);
+        rows[..few.len()].copy_from_slice(&few);
+        &mut rows[few.len()]
     }
 }
 
@@ -178,9 +215,7 @@ impl<T: Pod> Index<u32> for Arena<T> {
 
     #[inline(always)]
     fn index(&self, index: u32) -> &T {
-        assert!(index < self.len, "no such row");
-        let chunk = &self.chunks[index as usize / Self::ROWS];
-        &bytemuck::cast_slice(&chunk[..Self::WORDS])[index as usize % Self::ROWS]
+        self.place(index).filter(|_| index < self.len).expect("no such row")
     }
 }
 
@@ -188,8 +223,10 @@ impl<T: Pod> IndexMut<u32> for Arena<T> {
     #[inline(always)]
     fn index_mut(&mut self, index: u32) -> &mut T {
         assert!(index < self.len, "no such row");
-        let chunk = &mut self.chunks[index as usize / Self::ROWS];
-        &mut bytemuck::cast_slice_mut(&mut chunk[..Self::WORDS])[index as usize % Self::ROWS]
+        match self.chunks.get_mut(index as usize / Self::ROWS) {
+            Some(chunk) => &mut Self::rows_of_mut(chunk)[index as usize % Self::ROWS],
+            None => &mut self.few[index as usize],
+        }
     }
 }
 
@@ -197,4 +234,14 @@ impl<T> Drop for Arena<T> {
     fn drop(&mut self) {
         give_back(self.chunks.drain(..));
     }
+}
+
+#[test]
+fn rows_stay_as_they_are_when_they_move_to_chunks() {
+    let (mut arena, row) = (Arena::<[u64; 7]>::default(), |index| [u64::from(index); 7]);
+    for index in 0..25_000 {
+        assert_eq!(arena.push(row(index)), index);
+        assert_eq!((arena[index / 2], arena.from(index)), (row(index / 2), &[row(index)][..]));
+    }
+    assert!(arena.slices().flatten().copied().eq((0..25_000).map(row)));
 }

@@ -9,6 +9,7 @@ use meridian_model::{Identity, Position, Verdict, prefetch_beyond};
 use meridian_time::Timestamp;
 use siphasher::sip::SipHasher13;
 
+use super::FETCHED_AT_ONCE;
 use super::arena::Arena;
 use super::index::HashIndex;
 use super::parity::{Flipped, parity, parity_of_word};
@@ -236,32 +237,68 @@ pub struct DecisionIndex {
     /// Seeded at random, because clients choose the ids.
     hasher: foldhash::quality::RandomState,
     rows: u32,
+    /// How many the last memtable's had.
+    expected: u32,
 }
 
 impl DecisionIndex {
-    #[inline]
+    pub fn successor(&self) -> Self {
+        Self { expected: self.rows, ..Self::default() }
+    }
+
+    #[inline(always)]
     fn hash(&self, identity: Identity) -> u64 {
         self.hasher.hash_one((identity.owner, identity.id))
     }
 
+    #[inline(never)]
     fn catch_up(&mut self, decisions: &Decisions) -> Result<(), Flipped> {
-        let (first, end) = (self.rows, decisions.len());
-        self.index.reserve(end);
-        let mut hashes = [0; PREFETCH_AHEAD as usize];
-        for ahead in first..end + PREFETCH_AHEAD {
-            let hash = &mut hashes[(ahead % PREFETCH_AHEAD) as usize];
-            if ahead >= first + PREFETCH_AHEAD {
-                self.index.insert(*hash, ahead - PREFETCH_AHEAD)?;
-            }
-            if ahead < end {
-                let row =
-                    Some(&decisions.rows[ahead]).filter(|it| it.is_intact()).ok_or(Flipped)?;
+        self.index.reserve(decisions.len().max(self.expected));
+        while self.rows < decisions.len() {
+            let (rows, mut hashes) = (decisions.rows.from(self.rows), [0; FETCHED_AT_ONCE]);
+            for (hash, row) in hashes.iter_mut().zip(rows) {
+                row.is_intact().then_some(()).ok_or(Flipped)?;
                 *hash = self.hash(row.position().identity);
                 self.index.prefetch(*hash);
             }
+            for &hash in hashes.iter().take(rows.len()) {
+                self.index.insert(hash, self.rows)?;
+                self.rows += 1;
+            }
         }
-        self.rows = end;
         Ok(())
+    }
+
+    /// Clears the flags of those that have a decision here. There are at most [`FETCHED_AT_ONCE`].
+    pub fn sift(
+        &mut self,
+        decisions: &Decisions,
+        identities: &[Identity],
+        are_new: &mut [bool],
+    ) -> Result<(), Flipped> {
+        if self.rows < decisions.len() {
+            self.catch_up(decisions)?;
+        }
+        let mut hashes = [0; FETCHED_AT_ONCE];
+        for (hash, &identity) in hashes.iter_mut().zip(identities) {
+            *hash = self.hash(identity);
+            self.index.prefetch(*hash);
+        }
+        for (at, (&identity, is_new)) in identities.iter().zip(are_new).enumerate() {
+            *is_new &= self.row_of(decisions, hashes[at], identity)?.is_none();
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn row_of(
+        &self,
+        decisions: &Decisions,
+        hash: u64,
+        identity: Identity,
+    ) -> Result<Option<u32>, Flipped> {
+        let may_be_wanted = |row: &Row| row.position().identity == identity || !row.is_intact();
+        self.index.find(hash, |row| may_be_wanted(&decisions.rows[row]))
     }
 
     #[inline]
@@ -278,9 +315,7 @@ impl DecisionIndex {
         if self.rows < decisions.len() {
             self.catch_up(decisions)?;
         }
-        let may_be_wanted = |row: &Row| row.position().identity == identity || !row.is_intact();
-        let found =
-            self.index.find(self.hash(identity), |row| may_be_wanted(&decisions.rows[row]))?;
+        let found = self.row_of(decisions, self.hash(identity), identity)?;
         let found = found.map(|row| decisions.checked(&decisions.rows[row])).transpose()?;
         Ok(found.map(|it| codec::unpack(&it).expect("we encoded it")))
     }

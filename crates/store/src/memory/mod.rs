@@ -21,6 +21,9 @@ pub use summaries::{Summaries, Visitor};
 pub use tallies::Tallies;
 pub use wallets::Wallets;
 
+/// So many rows wait for memory side by side. A miss then costs about a tenth of what it does alone.
+pub const FETCHED_AT_ONCE: usize = 64;
+
 /// The writes between two checkpoints, in the order they came.
 #[derive(Default)]
 pub struct Memtable {
@@ -56,4 +59,11 @@ impl Memtable {
 pub struct Guide {
     pub decisions: DecisionIndex,
     pub summaries: Summaries,
+}
+
+impl Guide {
+    /// For the next memtable.
+    pub fn successor(&self) -> Self {
+        Self { decisions: self.decisions.successor(), summaries: Summaries::default() }
+    }
 }

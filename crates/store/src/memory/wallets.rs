@@ -12,6 +12,7 @@ use meridian_engine::{Account, Posted, Slot};
 use meridian_model::{Currency, Position, Terms, Total, WalletId};
 use meridian_time::Timestamp;
 
+use super::FETCHED_AT_ONCE;
 use super::arena::Arena;
 use super::index::HashIndex;
 use super::parity::{Flipped, parity, parity_of_word};
@@ -23,7 +24,7 @@ use crate::failure::ensure;
 const COUNT_UNIT: i64 = 1 << u8::BITS;
 const COUNT_MASK: i64 = (BLOCK as i64 - 1) * COUNT_UNIT;
 const LOW_BITS: i64 = BLOCK as i64 * COUNT_UNIT - 1;
-const PREFETCH_AHEAD: usize = 8;
+const PREFETCH_AHEAD: usize = 24;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -121,14 +122,37 @@ impl Wallets {
 
     #[inline]
     pub fn prefetch_row(&self, slot: Slot) {
-        if slot < self.len() {
-            meridian_model::prefetch(&self.rows[slot]);
-        }
+        self.rows.prefetch(slot);
     }
 
     #[inline]
     pub fn find(&self, id: WalletId) -> Option<Slot> {
         self.note(self.index.find(self.hasher.hash_one(id), |slot| self.get(slot).id == id))?
+    }
+
+    /// A wallet takes three reads of memory, each of which needs the last. So it makes each for many wallets together.
+    pub fn find_all(&self, ids: &[WalletId], found: &mut Vec<Option<(Slot, Account)>>) {
+        found.clear();
+        for ids in ids.chunks(FETCHED_AT_ONCE) {
+            let (mut hashes, mut slots) = ([0; FETCHED_AT_ONCE], [0; FETCHED_AT_ONCE]);
+            let (hashes, slots) = (&mut hashes[..ids.len()], &mut slots[..ids.len()]);
+            for (hash, id) in hashes.iter_mut().zip(ids) {
+                *hash = self.hasher.hash_one(id);
+                self.index.prefetch(*hash);
+            }
+            for (slot, &hash) in slots.iter_mut().zip(&*hashes) {
+                *slot = self.note(self.index.find(hash, |_| true)).flatten().unwrap_or(Slot::MAX);
+                self.rows.prefetch(*slot);
+            }
+            for wallet in slots.iter().filter_map(|&slot| self.rows.place(slot)) {
+                self.terms.prefetch(wallet.terms);
+            }
+            found.extend(slots.iter().zip(ids).map(|(&likely, &id)| {
+                let is_right = likely < self.len() && self.rows[likely].id == id;
+                let slot = if is_right { likely } else { self.find(id)? };
+                Some((slot, self.account(slot)))
+            }));
+        }
     }
 
     #[inline]

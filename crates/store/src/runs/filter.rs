@@ -36,19 +36,16 @@ pub fn line_of(hash: u64, lines: u64) -> u64 {
     ((u128::from(hash) * u128::from(lines)) >> 64) as u64
 }
 
-/// One bit in each word.
-#[inline]
-fn bits_of(hash: u64) -> [u64; 7] {
+/// One bit in each word but the check word. Each word is a filter by itself, which lets through about a third of
+/// the absent identities.
+#[inline(always)]
+pub fn bits_of(hash: u64) -> Line {
     let mixed = scatter(hash);
-    std::array::from_fn(|word| 1 << (mixed >> (6 * word) & 63))
+    std::array::from_fn(|word| u64::from(word < 7) << (mixed >> (6 * word) & 63))
 }
 
-/// Whether a hash gets through the first words of its line. Each word is a filter by itself, which
-/// lets through about a third of the absent identities.
-#[inline]
-pub fn passes(hash: u64, words: impl IntoIterator<Item = u64>) -> bool {
-    let absent = words.into_iter().zip(bits_of(hash)).map(|(word, bit)| bit & !u64::from_le(word));
-    absent.fold(0, |any, bit| any | bit) == 0
+fn passes(hash: u64, line: Line) -> bool {
+    line.into_iter().zip(bits_of(hash)).all(|(word, bit)| bit & !u64::from_le(word) == 0)
 }
 
 /// What the check words of a filter cover, besides each line and its place.

@@ -15,10 +15,11 @@ use meridian_model::{Identity, TransferId};
 
 use super::RunArchive;
 use super::file::RunFile;
-use super::filter::Filter;
+use super::filter::{Filter, bits_of};
 use super::run::Run;
 use super::sieve::Sieve;
 use crate::cache::Patience;
+use crate::memory::FETCHED_AT_ONCE;
 
 /// More than a lane fetches ahead at once.
 const PREFETCHED_MAX: usize = 64;
@@ -127,6 +128,33 @@ impl RunArchive {
         if let Some(&hash) = LazyCell::get(&hash) {
             sifter.prefetched.truncate(PREFETCHED_MAX - 1);
             sifter.prefetched.push_back((identity, hash));
+        }
+    }
+
+    /// Sets the doubts of all but those that the sieves show to be absent. There are at most [`FETCHED_AT_ONCE`].
+    pub fn sift(&self, identities: &[Identity], sifter: &mut Sifter, doubts: &mut [bool]) {
+        self.fill(sifter);
+        let widen = |(low, high): (TransferId, TransferId), id| (low.min(id), high.max(id));
+        let (low, high) = identities.iter().map(|it| it.id).fold((TransferId::MAX, 0), widen);
+        let reaches = |ids: &RangeInclusive<_>| low.max(*ids.start()) <= high.min(*ids.end());
+        if sifter.unsieved.iter().any(|it| reaches(&it.1)) {
+            return doubts.fill(true);
+        }
+        let first = if low > sifter.archived.1 { sifter.archived.0 } else { 0 };
+        let united = sifter.union.as_ref().map_or(0, |it| it.0).max(first);
+        let (older, newer) = (&sifter.sieves[first..united], &sifter.sieves[united..]);
+        let union = sifter.union.as_ref().filter(|_| older.iter().any(|it| reaches(&it.0)));
+        let runs = newer.iter().filter(|it| reaches(&it.0)).map(|it| &it.1);
+        let mut sieves = union.map(|it| &it.1).into_iter().chain(runs).peekable();
+        let Some(sieve) = sieves.peek() else { return };
+        let (mut hashes, mut bits) = ([0; FETCHED_AT_ONCE], [[0; _]; FETCHED_AT_ONCE]);
+        let hashes = &mut hashes[..identities.len()];
+        hashes.iter_mut().zip(identities).for_each(|(hash, &it)| *hash = self.hasher.hash(it));
+        sieve.prefetch_all(hashes);
+        bits.iter_mut().zip(&*hashes).for_each(|(bits, &hash)| *bits = bits_of(hash));
+        while let Some(sieve) = sieves.next() {
+            sieves.peek().inspect(|next| next.prefetch_all(hashes));
+            sieve.sift(hashes, &bits, doubts);
         }
     }
 

@@ -14,12 +14,12 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use meridian_model::GroupId;
+use meridian_model::{GroupId, prefetch_beyond};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::file::Source;
-use super::filter::{Filter, LINE_WORDS, line_of, passes};
+use super::filter::{Filter, LINE_WORDS, Line, bits_of, line_of};
 use crate::host::Host;
 use crate::memory::Words;
 use crate::memory::parity::{is_even, made_even};
@@ -32,6 +32,9 @@ const DEMAND: Duration = Duration::from_secs(5);
 /// What a read counts for: of any book, of one in demand, and of its union. The next union ends the
 /// reads of a run's filter, but a union's own go on.
 const WEIGHTS: [u64; 3] = [1, 100, 400];
+
+/// A sieve is filled so many words at a time.
+const PIECE_WORDS: usize = 2_048;
 
 /// To a hash, this bit of each word counts as set.
 const PARITY: u64 = 1;
@@ -58,9 +61,15 @@ fn gain_of_halving(lines: u64, width: usize, weight: u64) -> u64 {
     (bytes_of(lines, width - width / 2) << 16) / (percent_more_reads * weight)
 }
 
+#[inline(always)]
+fn lets_through(line: &[u64], bits: &Line) -> bool {
+    let absent = line.iter().zip(bits).fold(0, |any, (&word, bit)| any | bit & !u64::from_le(word));
+    (absent & !PARITY == 0) | !is_even(line.iter().fold(0, |all, word| all ^ word))
+}
+
 impl Sieve {
     fn none(lines: u64) -> Self {
-        Self { lines, width: 0, words: Words::new(0) }
+        Self { lines, width: 0, words: Words::zeroed(0) }
     }
 
     /// `fill` is given the number of a line, and the room for it and some that follow.
@@ -69,8 +78,8 @@ impl Sieve {
         width: usize,
         mut fill: impl FnMut(u64, &mut [u64]) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let (mut words, mut first) = (Words::new(lines as usize * width), 0);
-        for piece in words.iter_mut().filter(|piece| !piece.is_empty()) {
+        let (mut words, mut first) = (Words::zeroed(lines as usize * width), 0);
+        for piece in words.all_mut().chunks_mut(PIECE_WORDS) {
             fill(first, piece)?;
             first += (piece.len() / width) as u64;
         }
@@ -108,21 +117,41 @@ impl Sieve {
 
     #[inline]
     fn line(&self, number: u64) -> &[u64] {
-        &self.words.from(number as usize * self.width)[..self.width]
+        &self.words.all()[number as usize * self.width..][..self.width]
     }
 
     #[inline]
     pub fn prefetch(&self, hash: u64) {
-        if let Some(first) = self.line(line_of(hash, self.lines)).first() {
-            meridian_model::prefetch(first);
+        self.prefetch_all(&[hash]);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_all(&self, hashes: &[u64]) {
+        let Some(first) = self.words.all().first() else { return };
+        for &hash in hashes {
+            prefetch_beyond(first, bytes_of(line_of(hash, self.lines), self.width) as usize);
         }
     }
 
     #[inline]
     pub fn may_hold(&self, hash: u64) -> bool {
-        let line = self.line(line_of(hash, self.lines));
-        passes(hash, line.iter().map(|word| word | PARITY))
-            || !is_even(line.iter().fold(0, |all, word| all ^ word))
+        lets_through(self.line(line_of(hash, self.lines)), &bits_of(hash))
+    }
+
+    /// Sets the doubts of the hashes that it [may hold](Self::may_hold), given their [`bits_of`].
+    #[inline]
+    pub fn sift(&self, hashes: &[u64], bits: &[Line], doubts: &mut [bool]) {
+        let (words, all) = (self.words.all(), hashes.iter().zip(bits).zip(doubts));
+        let number = |hash| line_of(hash, self.lines) as usize;
+        if self.is_whole() {
+            let lines = words.as_chunks::<LINE_WORDS>().0;
+            all.for_each(|((&hash, bits), doubt)| {
+                *doubt |= lets_through(&lines[number(hash)], bits)
+            });
+        } else {
+            let line = |hash| &words[number(hash) * self.width..][..self.width];
+            all.for_each(|((&hash, bits), doubt)| *doubt |= lets_through(line(hash), bits));
+        }
     }
 
     /// Whether the filter in the file has nothing to add.

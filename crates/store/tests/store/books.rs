@@ -200,6 +200,22 @@ fn a_payment_with_a_random_id_takes_at_most_80_bytes() {
     assert!(each <= 80.0, "{each} bytes");
 }
 
+#[test]
+fn nearly_all_new_identities_are_known_for_new_from_memory() {
+    let folder = create();
+    let (_node, mut book) = Node::open(folder.path());
+    let (mut model, mut random, mut are_new) = (Model::new(6), SmallRng::seed_from_u64(6), vec![]);
+    for number in 0..3 {
+        model.write(Some(&mut book), 100);
+        save(&mut book, number);
+    }
+    model.write(Some(&mut book), 100);
+    let identities = (0..1_000).map(|_| Identity { owner: random.random(), id: random.random() });
+    book.are_new(&Vec::from_iter(identities), &mut are_new);
+    assert!(are_new.iter().filter(|&&it| it).count() >= 990);
+    model.check_all(&book);
+}
+
 /// Every width of sieve is passed on the way, down to none.
 #[test]
 fn filters_keep_to_their_budget_and_no_decision_is_forgotten() {

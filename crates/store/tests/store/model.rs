@@ -210,6 +210,19 @@ impl Model {
         Ok(())
     }
 
+    /// Every second wallet and identity is unknown.
+    fn check_batches(&self, book: &Book, known: impl Iterator<Item = Identity>) {
+        let pairs = known.flat_map(|it| [it, Identity { owner: !it.owner, ..it }]);
+        let (identities, mut are_new, mut found) = (Vec::from_iter(pairs), vec![true], vec![None]);
+        book.are_new(&identities, &mut are_new);
+        assert_eq!(are_new.len(), identities.len());
+        assert!(are_new.iter().step_by(2).all(|is_new| !is_new));
+        let wallets = Vec::from_iter(identities.iter().map(|it| it.owner));
+        book.find_all(&wallets, &mut found);
+        let singly = |&wallet| book.find(wallet).map(|slot| (slot, book.account(slot)));
+        assert_eq!(found, Vec::from_iter(wallets.iter().map(singly)));
+    }
+
     pub fn check_some(&self, book: &Book, random: &mut SmallRng) {
         assert_eq!(book.wallets() as usize, self.accounts.len());
         assert_eq!(book.find(random.random()), None);
@@ -228,6 +241,7 @@ impl Model {
                 after = *position;
             }
         }
+        self.check_batches(book, self.decisions.range(after..).take(70).map(|it| it.0.identity));
         let limit = [0, 1, 7, 300][random.random_range(0..4)];
         self.check_journal(book, after, until, limit).unwrap();
         if !self.accounts.is_empty() {
@@ -268,6 +282,7 @@ impl Model {
         for (position, decision) in &self.decisions {
             assert_eq!(book.decision(position.identity)?.as_ref(), Some(decision));
         }
+        self.check_batches(book, self.decisions.keys().map(|it| it.identity));
         Ok(())
     }
 }
