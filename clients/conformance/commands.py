@@ -41,7 +41,9 @@ class Commands:
                 rows = (f"{number},{payer},{payer + 100},1\n" for number, payer in payers)
                 self._file.write_text("id,from,to,amount\n" + "".join(rows))
                 return f"import {self._file}"
-            case ["lookup", owner, id]:
+            case ["lines", wallet]:
+                return f"statement {wallet} --details"
+            case ["lookup" | "left", owner, id]:
                 return f"lookup --owner {owner} --id {id}"
             case ["settled", wallet]:
                 return f"balance --settled {wallet}"

@@ -82,3 +82,27 @@ def test_terms_change_but_not_by_a_payers_token(cluster, client):
         assert confirmed(client.ask(*change)) == confirmed(client.ask("details", a, id))
     assert client.ask("wallets", a) == ["EUR 100 0 7 true"]
     assert client.ask("hold", 3, 60, f"{a}:-1", f"{b}:1") == ["declined frozen"]
+
+
+def test_a_statement_says_what_each_line_was_and_a_lookup_what_is_left(cluster, client):
+    a, b = two_wallets(client, 50)
+    cluster.run("hold", "--id", 1, "--expires", "1h", "--reference", "bill", f"{a}:-60", f"{b}:60")
+    assert client.ask("left", a, 1) == ["open 0", f"{a} 60 0"]
+    confirmed(client.ask("capture", 2, f"{a}:1", f"{a}:-40", f"{b}:40"))
+    confirmed(client.ask("refund", 3, f"{a}:2", f"{b}:-15", f"{a}:15"))
+    confirmed(client.ask("hold", 4, 3600, f"{a}:-5", f"{b}:5"))
+    confirmed(client.ask("void", 5, f"{a}:4"))
+    confirmed(client.ask("limit", 6, a, 7))
+    assert client.ask("lines", a) == [
+        f"hold {b} 60 0",
+        f"capture {b} -60 1",
+        f"refund {b} 0 2",
+        f"hold {b} 5 0",
+        f"void {b} -5 4",
+        "terms 0 0 0",
+    ]
+    assert client.ask("references", b)[:3] == ["bill", "bill", ""]
+    assert client.ask("left", a, 1) == ["captured 40", f"{a} 0 0"]
+    assert client.ask("left", a, 2) == ["none 0", f"{a} 25 15", f"{b} 25 15"]
+    assert client.ask("left", a, 4) == ["voided 0", f"{a} 0 0"]
+    assert client.ask("left", a, 5) == client.ask("left", a, 99) == []

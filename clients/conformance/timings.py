@@ -49,6 +49,8 @@ def main() -> None:
         ("1 settled balance", lambda: "settled 1", 300),
         ("10,000 balances", lambda: f"balances 0 {many_wallets}", 9),
         ("statement of 1,000 rows", lambda: "statement 1", 9),
+        ("the same with details", lambda: "lines 1", 9),
+        ("what is left of a transfer", lambda: "left 1 1", 100),
         ("journal of 100,000 rows", lambda: "journal", 3),
         ("newest 20 postings", lambda: "newest 1 20", 100),
         ("feed of 100,000 events", lambda: f"feed 0 1 {filled}", 3),

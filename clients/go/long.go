@@ -125,7 +125,7 @@ func (c *Client) Statement(ctx context.Context, wallet uint64, period Period) it
 	return c.statement(ctx, wallet, period, false)
 }
 
-// StatementWithReferences is [Client.Statement] with each posting's reference, which costs a lookup for each.
+// StatementWithReferences is [Client.Statement] with each posting's reference and details, which costs a lookup for each.
 func (c *Client) StatementWithReferences(ctx context.Context, wallet uint64, period Period) iter.Seq2[Posting, error] {
 	return c.statement(ctx, wallet, period, true)
 }
@@ -171,7 +171,7 @@ func decodePostings(part *pb.StatementPart) []Posting {
 	rows := make([]Posting, len(part.Lines))
 	for i, line := range part.Lines {
 		at := line.Position
-		rows[i] = Posting{Timestamp(at.GetTimestamp()), at.GetOwner(), decodeID(at.GetId()), line.Change, line.BalanceAfter, Cursor(line.Cursor), line.Reference}
+		rows[i] = Posting{Timestamp(at.GetTimestamp()), at.GetOwner(), decodeID(at.GetId()), line.Change, line.BalanceAfter, Cursor(line.Cursor), line.Reference, decodeLineDetails(line.Details)}
 	}
 	return rows
 }

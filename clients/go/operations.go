@@ -5,7 +5,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -278,6 +277,5 @@ func decodeDetails(wire *pb.RecordedOperation) *Details {
 
 // reasonName spells a reason as the commands do.
 func reasonName(reason pb.DeclineReason) string {
-	name := strings.TrimPrefix(cmp.Or(reason, pb.DeclineReason_DECLINE_REASON_FUNDS).String(), "DECLINE_REASON_")
-	return strings.ReplaceAll(strings.ToLower(name), "_", "-")
+	return spelled(cmp.Or(reason, pb.DeclineReason_DECLINE_REASON_FUNDS).String(), "DECLINE_REASON_")
 }

@@ -205,8 +205,9 @@ type Posting struct {
 	ID                   ID
 	Change, BalanceAfter int64
 	Cursor               Cursor
-	// Reference is set only by [Client.NewestPostings] and [Client.StatementWithReferences].
+	// These two are set only by [Client.NewestPostings] and [Client.StatementWithReferences].
 	Reference string
+	Details   *LineDetails
 }
 
 // A WalletBalance is a row of the list of every wallet.

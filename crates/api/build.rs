@@ -16,6 +16,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     std::fs::write(out.join("descriptors.bin"), descriptors.encode_to_vec())?;
     tonic_prost_build::configure()
         .btree_map(".")
+        // Most statements have none, and their lines stay small.
+        .boxed(".meridian.v1.StatementLine.details")
         .codec_path("crate::codec::Codec")
         .compile_fds(descriptors)?;
     Ok(())

@@ -104,6 +104,15 @@ def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
         case ["references", wallet]:
             for posting in client.statement(int(wallet), references=True):
                 yield (posting.reference,)
+        case ["lines", wallet]:
+            for posting in client.statement(int(wallet), references=True):
+                if line := posting.details:
+                    original = line.original.id if line.original else 0
+                    yield line.kind, line.counterparty or 0, line.held_change, original
+        case ["left", owner, id]:
+            if left := client.remainder(int(owner), int(id)):
+                yield left.hold_state or "none", left.captured or 0
+                yield from ((*it, left.refunded[it[0]]) for it in left.left.items())
         case ["journal", *after]:
             for commit in client.journal(after[0] if after else 0):
                 yield commit.timestamp, commit.transfer.owner, commit.transfer.id, commit.cursor

@@ -445,10 +445,12 @@ func (*Conflict) Descriptor() ([]byte, []int) {
 }
 
 type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	Id            *TransferId            `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Seen          int64                  `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Id    *TransferId            `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Seen  int64                  `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	// Asks for `remainder`. The lookup then waits as a strong read of the owner's wallet does.
+	WithRemainder bool `protobuf:"varint,60,opt,name=with_remainder,json=withRemainder,proto3" json:"with_remainder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,13 @@ func (x *LookupRequest) GetSeen() int64 {
 	return 0
 }
 
+func (x *LookupRequest) GetWithRemainder() bool {
+	if x != nil {
+		return x.WithRemainder
+	}
+	return false
+}
+
 type LookupReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	State    LookupReply_State      `protobuf:"varint,1,opt,name=state,proto3,enum=meridian.v1.LookupReply_State" json:"state,omitempty"`
@@ -513,7 +522,9 @@ type LookupReply struct {
 	Operation *RecordedOperation `protobuf:"bytes,4,opt,name=operation,proto3" json:"operation,omitempty"`
 	// With STATE_NOTHING: the identity can never commit at or below this. So once this has reached an
 	// operation's `valid_until`, that operation will never commit.
-	Timestamp     int64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp int64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// If it was asked for, of a confirmed hold, transfer or capture.
+	Remainder     *Remainder `protobuf:"bytes,60,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +592,13 @@ func (x *LookupReply) GetTimestamp() int64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *LookupReply) GetRemainder() *Remainder {
+	if x != nil {
+		return x.Remainder
+	}
+	return nil
 }
 
 type BalancesRequest struct {
@@ -2026,7 +2044,7 @@ type StatementRequest struct {
 	Limit uint64 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Only the lines before the one with this cursor. With `newest_first`, it gives the next page.
 	BeforeCursor string `protobuf:"bytes,6,opt,name=before_cursor,json=beforeCursor,proto3" json:"before_cursor,omitempty"`
-	// Sets each line's `reference`, which costs a lookup in its owner's group.
+	// Sets each line's `reference` and `details`, which costs a lookup in its owner's group.
 	WithReferences bool `protobuf:"varint,7,opt,name=with_references,json=withReferences,proto3" json:"with_references,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2187,8 +2205,10 @@ type StatementLine struct {
 	BalanceAfter int64                  `protobuf:"fixed64,3,opt,name=balance_after,json=balanceAfter,proto3" json:"balance_after,omitempty"`
 	// For Period.after_cursor or StatementRequest.before_cursor.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// That of its transfer, if it was asked for.
-	Reference     string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	// That of its operation, if it was asked for. A capture or void that has none has its hold's.
+	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Set with the reference, unless a write-off has lost the operation.
+	Details       *LineDetails `protobuf:"bytes,60,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2256,6 +2276,13 @@ func (x *StatementLine) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *StatementLine) GetDetails() *LineDetails {
+	if x != nil {
+		return x.Details
+	}
+	return nil
 }
 
 type JournalRequest struct {
@@ -2992,17 +3019,19 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\bconflict\x18\x02 \x01(\v2\x15.meridian.v1.ConflictH\x00R\bconflictB\b\n" +
 	"\x06result\"\n" +
 	"\n" +
-	"\bConflict\"b\n" +
+	"\bConflict\"\x89\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12'\n" +
 	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\x12\x12\n" +
-	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\xd9\x02\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\x12%\n" +
+	"\x0ewith_remainder\x18< \x01(\bR\rwithRemainder\"\x8f\x03\n" +
 	"\vLookupReply\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.meridian.v1.LookupReply.StateR\x05state\x121\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.meridian.v1.TransferR\btransfer\x12.\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x14.meridian.v1.OutcomeR\aoutcome\x12<\n" +
 	"\toperation\x18\x04 \x01(\v2\x1e.meridian.v1.RecordedOperationR\toperation\x12\x1c\n" +
-	"\ttimestamp\x18\x05 \x01(\x10R\ttimestamp\"U\n" +
+	"\ttimestamp\x18\x05 \x01(\x10R\ttimestamp\x124\n" +
+	"\tremainder\x18< \x01(\v2\x16.meridian.v1.RemainderR\tremainder\"U\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_NOTHING\x10\x01\x12\x11\n" +
@@ -3139,13 +3168,14 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x120\n" +
 	"\x05lines\x18\x02 \x03(\v2\x1a.meridian.v1.StatementLineR\x05lines\x12\"\n" +
 	"\x03end\x18\x03 \x01(\v2\x10.meridian.v1.EndR\x03end\x12\x18\n" +
-	"\astalled\x18\x0f \x01(\bR\astalled\"\xb5\x01\n" +
+	"\astalled\x18\x0f \x01(\bR\astalled\"\xe9\x01\n" +
 	"\rStatementLine\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x10R\x06change\x12#\n" +
 	"\rbalance_after\x18\x03 \x01(\x10R\fbalanceAfter\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x1c\n" +
-	"\treference\x18\x05 \x01(\tR\treference\"Q\n" +
+	"\treference\x18\x05 \x01(\tR\treference\x122\n" +
+	"\adetails\x18< \x01(\v2\x18.meridian.v1.LineDetailsR\adetails\"Q\n" +
 	"\x0eJournalRequest\x12+\n" +
 	"\x06period\x18\x01 \x01(\v2\x13.meridian.v1.PeriodR\x06period\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x10R\x04seen\"\x98\x01\n" +
@@ -3280,23 +3310,25 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*TransferId)(nil),             // 43: meridian.v1.TransferId
 	(*Transfer)(nil),               // 44: meridian.v1.Transfer
 	(*RecordedOperation)(nil),      // 45: meridian.v1.RecordedOperation
-	(*ReadAt)(nil),                 // 46: meridian.v1.ReadAt
-	(*Operation)(nil),              // 47: meridian.v1.Operation
-	(ReadAt_Kind)(0),               // 48: meridian.v1.ReadAt.Kind
-	(DeclineReason)(0),             // 49: meridian.v1.DeclineReason
-	(*Failure)(nil),                // 50: meridian.v1.Failure
-	(*Position)(nil),               // 51: meridian.v1.Position
-	(*Event)(nil),                  // 52: meridian.v1.Event
-	(*WalletsRequest)(nil),         // 53: meridian.v1.WalletsRequest
-	(*HoldsRequest)(nil),           // 54: meridian.v1.HoldsRequest
-	(*DrawsRequest)(nil),           // 55: meridian.v1.DrawsRequest
-	(*LostRecordsRequest)(nil),     // 56: meridian.v1.LostRecordsRequest
-	(*FeedRequest)(nil),            // 57: meridian.v1.FeedRequest
-	(*Interval)(nil),               // 58: meridian.v1.Interval
-	(*WalletsReply)(nil),           // 59: meridian.v1.WalletsReply
-	(*HoldsReply)(nil),             // 60: meridian.v1.HoldsReply
-	(*DrawsReply)(nil),             // 61: meridian.v1.DrawsReply
-	(*LostRecordsReply)(nil),       // 62: meridian.v1.LostRecordsReply
+	(*Remainder)(nil),              // 46: meridian.v1.Remainder
+	(*ReadAt)(nil),                 // 47: meridian.v1.ReadAt
+	(*Operation)(nil),              // 48: meridian.v1.Operation
+	(ReadAt_Kind)(0),               // 49: meridian.v1.ReadAt.Kind
+	(DeclineReason)(0),             // 50: meridian.v1.DeclineReason
+	(*Failure)(nil),                // 51: meridian.v1.Failure
+	(*Position)(nil),               // 52: meridian.v1.Position
+	(*LineDetails)(nil),            // 53: meridian.v1.LineDetails
+	(*Event)(nil),                  // 54: meridian.v1.Event
+	(*WalletsRequest)(nil),         // 55: meridian.v1.WalletsRequest
+	(*HoldsRequest)(nil),           // 56: meridian.v1.HoldsRequest
+	(*DrawsRequest)(nil),           // 57: meridian.v1.DrawsRequest
+	(*LostRecordsRequest)(nil),     // 58: meridian.v1.LostRecordsRequest
+	(*FeedRequest)(nil),            // 59: meridian.v1.FeedRequest
+	(*Interval)(nil),               // 60: meridian.v1.Interval
+	(*WalletsReply)(nil),           // 61: meridian.v1.WalletsReply
+	(*HoldsReply)(nil),             // 62: meridian.v1.HoldsReply
+	(*DrawsReply)(nil),             // 63: meridian.v1.DrawsReply
+	(*LostRecordsReply)(nil),       // 64: meridian.v1.LostRecordsReply
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: meridian.v1.OpenWalletsRequest.ranges:type_name -> meridian.v1.WalletRange
@@ -3307,82 +3339,84 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	44, // 5: meridian.v1.LookupReply.transfer:type_name -> meridian.v1.Transfer
 	42, // 6: meridian.v1.LookupReply.outcome:type_name -> meridian.v1.Outcome
 	45, // 7: meridian.v1.LookupReply.operation:type_name -> meridian.v1.RecordedOperation
-	46, // 8: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
-	13, // 9: meridian.v1.SettledBalancesReply.balances:type_name -> meridian.v1.SettledBalance
-	16, // 10: meridian.v1.Batch.transfers:type_name -> meridian.v1.TransferColumns
-	17, // 11: meridian.v1.Batch.reads:type_name -> meridian.v1.ReadColumns
-	15, // 12: meridian.v1.Batch.operations:type_name -> meridian.v1.BatchedOperation
-	47, // 13: meridian.v1.BatchedOperation.operation:type_name -> meridian.v1.Operation
-	48, // 14: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
-	19, // 15: meridian.v1.Answers.confirmed:type_name -> meridian.v1.ConfirmedColumns
-	20, // 16: meridian.v1.Answers.declined:type_name -> meridian.v1.DeclinedColumns
-	21, // 17: meridian.v1.Answers.balances:type_name -> meridian.v1.BalanceColumns
-	22, // 18: meridian.v1.Answers.failed:type_name -> meridian.v1.FailedItems
-	49, // 19: meridian.v1.DeclinedColumns.reasons:type_name -> meridian.v1.DeclineReason
-	50, // 20: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
-	25, // 21: meridian.v1.RoutesReply.members:type_name -> meridian.v1.Members
-	26, // 22: meridian.v1.Members.nodes:type_name -> meridian.v1.Member
-	51, // 23: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
-	46, // 24: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
-	27, // 25: meridian.v1.StatementRequest.period:type_name -> meridian.v1.Period
-	31, // 26: meridian.v1.StatementPart.lines:type_name -> meridian.v1.StatementLine
-	28, // 27: meridian.v1.StatementPart.end:type_name -> meridian.v1.End
-	51, // 28: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
-	27, // 29: meridian.v1.JournalRequest.period:type_name -> meridian.v1.Period
-	34, // 30: meridian.v1.JournalPart.commits:type_name -> meridian.v1.Commit
-	28, // 31: meridian.v1.JournalPart.end:type_name -> meridian.v1.End
-	44, // 32: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
-	45, // 33: meridian.v1.Commit.operation:type_name -> meridian.v1.RecordedOperation
-	52, // 34: meridian.v1.FeedPart.events:type_name -> meridian.v1.Event
-	28, // 35: meridian.v1.FeedPart.end:type_name -> meridian.v1.End
-	41, // 36: meridian.v1.PostingsPart.postings:type_name -> meridian.v1.PostingsPart.Posting
-	28, // 37: meridian.v1.PostingsPart.end:type_name -> meridian.v1.End
-	46, // 38: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
-	39, // 39: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
-	40, // 40: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
-	28, // 41: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
-	51, // 42: meridian.v1.PostingsPart.Posting.position:type_name -> meridian.v1.Position
-	1,  // 43: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
-	2,  // 44: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
-	44, // 45: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
-	47, // 46: meridian.v1.Ledger.Apply:input_type -> meridian.v1.Operation
-	7,  // 47: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
-	9,  // 48: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
-	53, // 49: meridian.v1.Ledger.Wallets:input_type -> meridian.v1.WalletsRequest
-	11, // 50: meridian.v1.Ledger.SettledBalances:input_type -> meridian.v1.SettledBalancesRequest
-	54, // 51: meridian.v1.Ledger.Holds:input_type -> meridian.v1.HoldsRequest
-	55, // 52: meridian.v1.Ledger.Draws:input_type -> meridian.v1.DrawsRequest
-	56, // 53: meridian.v1.Ledger.LostRecords:input_type -> meridian.v1.LostRecordsRequest
-	14, // 54: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
-	23, // 55: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
-	29, // 56: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
-	32, // 57: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
-	32, // 58: meridian.v1.Ledger.Postings:input_type -> meridian.v1.JournalRequest
-	37, // 59: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
-	57, // 60: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
-	58, // 61: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
-	4,  // 62: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
-	5,  // 63: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
-	5,  // 64: meridian.v1.Ledger.Apply:output_type -> meridian.v1.TransferReply
-	8,  // 65: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
-	10, // 66: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
-	59, // 67: meridian.v1.Ledger.Wallets:output_type -> meridian.v1.WalletsReply
-	12, // 68: meridian.v1.Ledger.SettledBalances:output_type -> meridian.v1.SettledBalancesReply
-	60, // 69: meridian.v1.Ledger.Holds:output_type -> meridian.v1.HoldsReply
-	61, // 70: meridian.v1.Ledger.Draws:output_type -> meridian.v1.DrawsReply
-	62, // 71: meridian.v1.Ledger.LostRecords:output_type -> meridian.v1.LostRecordsReply
-	18, // 72: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
-	24, // 73: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
-	30, // 74: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
-	33, // 75: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
-	36, // 76: meridian.v1.Ledger.Postings:output_type -> meridian.v1.PostingsPart
-	38, // 77: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
-	35, // 78: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
-	61, // [61:79] is the sub-list for method output_type
-	43, // [43:61] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	46, // 8: meridian.v1.LookupReply.remainder:type_name -> meridian.v1.Remainder
+	47, // 9: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
+	13, // 10: meridian.v1.SettledBalancesReply.balances:type_name -> meridian.v1.SettledBalance
+	16, // 11: meridian.v1.Batch.transfers:type_name -> meridian.v1.TransferColumns
+	17, // 12: meridian.v1.Batch.reads:type_name -> meridian.v1.ReadColumns
+	15, // 13: meridian.v1.Batch.operations:type_name -> meridian.v1.BatchedOperation
+	48, // 14: meridian.v1.BatchedOperation.operation:type_name -> meridian.v1.Operation
+	49, // 15: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
+	19, // 16: meridian.v1.Answers.confirmed:type_name -> meridian.v1.ConfirmedColumns
+	20, // 17: meridian.v1.Answers.declined:type_name -> meridian.v1.DeclinedColumns
+	21, // 18: meridian.v1.Answers.balances:type_name -> meridian.v1.BalanceColumns
+	22, // 19: meridian.v1.Answers.failed:type_name -> meridian.v1.FailedItems
+	50, // 20: meridian.v1.DeclinedColumns.reasons:type_name -> meridian.v1.DeclineReason
+	51, // 21: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
+	25, // 22: meridian.v1.RoutesReply.members:type_name -> meridian.v1.Members
+	26, // 23: meridian.v1.Members.nodes:type_name -> meridian.v1.Member
+	52, // 24: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
+	47, // 25: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
+	27, // 26: meridian.v1.StatementRequest.period:type_name -> meridian.v1.Period
+	31, // 27: meridian.v1.StatementPart.lines:type_name -> meridian.v1.StatementLine
+	28, // 28: meridian.v1.StatementPart.end:type_name -> meridian.v1.End
+	52, // 29: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
+	53, // 30: meridian.v1.StatementLine.details:type_name -> meridian.v1.LineDetails
+	27, // 31: meridian.v1.JournalRequest.period:type_name -> meridian.v1.Period
+	34, // 32: meridian.v1.JournalPart.commits:type_name -> meridian.v1.Commit
+	28, // 33: meridian.v1.JournalPart.end:type_name -> meridian.v1.End
+	44, // 34: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
+	45, // 35: meridian.v1.Commit.operation:type_name -> meridian.v1.RecordedOperation
+	54, // 36: meridian.v1.FeedPart.events:type_name -> meridian.v1.Event
+	28, // 37: meridian.v1.FeedPart.end:type_name -> meridian.v1.End
+	41, // 38: meridian.v1.PostingsPart.postings:type_name -> meridian.v1.PostingsPart.Posting
+	28, // 39: meridian.v1.PostingsPart.end:type_name -> meridian.v1.End
+	47, // 40: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
+	39, // 41: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
+	40, // 42: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
+	28, // 43: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
+	52, // 44: meridian.v1.PostingsPart.Posting.position:type_name -> meridian.v1.Position
+	1,  // 45: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
+	2,  // 46: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
+	44, // 47: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
+	48, // 48: meridian.v1.Ledger.Apply:input_type -> meridian.v1.Operation
+	7,  // 49: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
+	9,  // 50: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
+	55, // 51: meridian.v1.Ledger.Wallets:input_type -> meridian.v1.WalletsRequest
+	11, // 52: meridian.v1.Ledger.SettledBalances:input_type -> meridian.v1.SettledBalancesRequest
+	56, // 53: meridian.v1.Ledger.Holds:input_type -> meridian.v1.HoldsRequest
+	57, // 54: meridian.v1.Ledger.Draws:input_type -> meridian.v1.DrawsRequest
+	58, // 55: meridian.v1.Ledger.LostRecords:input_type -> meridian.v1.LostRecordsRequest
+	14, // 56: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
+	23, // 57: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
+	29, // 58: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
+	32, // 59: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
+	32, // 60: meridian.v1.Ledger.Postings:input_type -> meridian.v1.JournalRequest
+	37, // 61: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
+	59, // 62: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	60, // 63: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
+	4,  // 64: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
+	5,  // 65: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
+	5,  // 66: meridian.v1.Ledger.Apply:output_type -> meridian.v1.TransferReply
+	8,  // 67: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
+	10, // 68: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
+	61, // 69: meridian.v1.Ledger.Wallets:output_type -> meridian.v1.WalletsReply
+	12, // 70: meridian.v1.Ledger.SettledBalances:output_type -> meridian.v1.SettledBalancesReply
+	62, // 71: meridian.v1.Ledger.Holds:output_type -> meridian.v1.HoldsReply
+	63, // 72: meridian.v1.Ledger.Draws:output_type -> meridian.v1.DrawsReply
+	64, // 73: meridian.v1.Ledger.LostRecords:output_type -> meridian.v1.LostRecordsReply
+	18, // 74: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
+	24, // 75: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
+	30, // 76: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
+	33, // 77: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
+	36, // 78: meridian.v1.Ledger.Postings:output_type -> meridian.v1.PostingsPart
+	38, // 79: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
+	35, // 80: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
+	63, // [63:81] is the sub-list for method output_type
+	45, // [45:63] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }

@@ -85,6 +85,64 @@ func (WalletStatus) EnumDescriptor() ([]byte, []int) {
 	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{0}
 }
 
+type HoldState int32
+
+const (
+	HoldState_HOLD_STATE_UNSPECIFIED HoldState = 0
+	HoldState_HOLD_STATE_OPEN        HoldState = 1
+	// It has ended, and some or all of it was captured.
+	HoldState_HOLD_STATE_CAPTURED HoldState = 2
+	// It has ended, and none of it was captured.
+	HoldState_HOLD_STATE_VOIDED HoldState = 3
+	// It was still open at its expiry. Captures may have taken part of it before.
+	HoldState_HOLD_STATE_EXPIRED HoldState = 4
+)
+
+// Enum value maps for HoldState.
+var (
+	HoldState_name = map[int32]string{
+		0: "HOLD_STATE_UNSPECIFIED",
+		1: "HOLD_STATE_OPEN",
+		2: "HOLD_STATE_CAPTURED",
+		3: "HOLD_STATE_VOIDED",
+		4: "HOLD_STATE_EXPIRED",
+	}
+	HoldState_value = map[string]int32{
+		"HOLD_STATE_UNSPECIFIED": 0,
+		"HOLD_STATE_OPEN":        1,
+		"HOLD_STATE_CAPTURED":    2,
+		"HOLD_STATE_VOIDED":      3,
+		"HOLD_STATE_EXPIRED":     4,
+	}
+)
+
+func (x HoldState) Enum() *HoldState {
+	p := new(HoldState)
+	*p = x
+	return p
+}
+
+func (x HoldState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HoldState) Descriptor() protoreflect.EnumDescriptor {
+	return file_meridian_v1_operations_proto_enumTypes[1].Descriptor()
+}
+
+func (HoldState) Type() protoreflect.EnumType {
+	return &file_meridian_v1_operations_proto_enumTypes[1]
+}
+
+func (x HoldState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HoldState.Descriptor instead.
+func (HoldState) EnumDescriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{1}
+}
+
 type RecordedOperation_Step_Action int32
 
 const (
@@ -130,11 +188,11 @@ func (x RecordedOperation_Step_Action) String() string {
 }
 
 func (RecordedOperation_Step_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_meridian_v1_operations_proto_enumTypes[1].Descriptor()
+	return file_meridian_v1_operations_proto_enumTypes[2].Descriptor()
 }
 
 func (RecordedOperation_Step_Action) Type() protoreflect.EnumType {
-	return &file_meridian_v1_operations_proto_enumTypes[1]
+	return &file_meridian_v1_operations_proto_enumTypes[2]
 }
 
 func (x RecordedOperation_Step_Action) Number() protoreflect.EnumNumber {
@@ -144,6 +202,67 @@ func (x RecordedOperation_Step_Action) Number() protoreflect.EnumNumber {
 // Deprecated: Use RecordedOperation_Step_Action.Descriptor instead.
 func (RecordedOperation_Step_Action) EnumDescriptor() ([]byte, []int) {
 	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{2, 0, 0}
+}
+
+type LineDetails_Kind int32
+
+const (
+	LineDetails_KIND_UNSPECIFIED LineDetails_Kind = 0
+	LineDetails_KIND_TRANSFER    LineDetails_Kind = 1
+	LineDetails_KIND_REFUND      LineDetails_Kind = 2
+	LineDetails_KIND_HOLD        LineDetails_Kind = 3
+	LineDetails_KIND_CAPTURE     LineDetails_Kind = 4
+	LineDetails_KIND_VOID        LineDetails_Kind = 5
+	LineDetails_KIND_TERMS       LineDetails_Kind = 6
+)
+
+// Enum value maps for LineDetails_Kind.
+var (
+	LineDetails_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_TRANSFER",
+		2: "KIND_REFUND",
+		3: "KIND_HOLD",
+		4: "KIND_CAPTURE",
+		5: "KIND_VOID",
+		6: "KIND_TERMS",
+	}
+	LineDetails_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_TRANSFER":    1,
+		"KIND_REFUND":      2,
+		"KIND_HOLD":        3,
+		"KIND_CAPTURE":     4,
+		"KIND_VOID":        5,
+		"KIND_TERMS":       6,
+	}
+)
+
+func (x LineDetails_Kind) Enum() *LineDetails_Kind {
+	p := new(LineDetails_Kind)
+	*p = x
+	return p
+}
+
+func (x LineDetails_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LineDetails_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_meridian_v1_operations_proto_enumTypes[3].Descriptor()
+}
+
+func (LineDetails_Kind) Type() protoreflect.EnumType {
+	return &file_meridian_v1_operations_proto_enumTypes[3]
+}
+
+func (x LineDetails_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LineDetails_Kind.Descriptor instead.
+func (LineDetails_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Names a transfer or an operation.
@@ -1155,6 +1274,142 @@ func (x *OpenHold) GetExpiresAt() int64 {
 	return 0
 }
 
+// What an operation was, as one of its wallets sees it.
+type LineDetails struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  LineDetails_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=meridian.v1.LineDetails_Kind" json:"kind,omitempty"`
+	// The wallet with the largest leg on the other side, in the same currency. A void has its hold's.
+	Counterparty *uint64 `protobuf:"fixed64,2,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
+	// How much more of the wallet is held afterwards. An expiry makes no line.
+	HeldChange int64 `protobuf:"fixed64,3,opt,name=held_change,json=heldChange,proto3" json:"held_change,omitempty"`
+	// The hold that it settles, or the transfer that it refunds.
+	Original      *Identity `protobuf:"bytes,4,opt,name=original,proto3" json:"original,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LineDetails) Reset() {
+	*x = LineDetails{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LineDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LineDetails) ProtoMessage() {}
+
+func (x *LineDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LineDetails.ProtoReflect.Descriptor instead.
+func (*LineDetails) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LineDetails) GetKind() LineDetails_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return LineDetails_KIND_UNSPECIFIED
+}
+
+func (x *LineDetails) GetCounterparty() uint64 {
+	if x != nil && x.Counterparty != nil {
+		return *x.Counterparty
+	}
+	return 0
+}
+
+func (x *LineDetails) GetHeldChange() int64 {
+	if x != nil {
+		return x.HeldChange
+	}
+	return 0
+}
+
+func (x *LineDetails) GetOriginal() *Identity {
+	if x != nil {
+		return x.Original
+	}
+	return nil
+}
+
+// What had become of a hold, transfer or capture at one moment during the lookup.
+type Remainder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only a hold has one.
+	HoldState HoldState `protobuf:"varint,1,opt,name=hold_state,json=holdState,proto3,enum=meridian.v1.HoldState" json:"hold_state,omitempty"`
+	// What a hold's captures have paid, unless it has several currencies or its debits sum to over 64 bits.
+	Captured *int64 `protobuf:"fixed64,2,opt,name=captured,proto3,oneof" json:"captured,omitempty"`
+	// A hold's debits, or the legs of anything else, sorted by wallet.
+	Legs          []*Remainder_Leg `protobuf:"bytes,3,rep,name=legs,proto3" json:"legs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remainder) Reset() {
+	*x = Remainder{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remainder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remainder) ProtoMessage() {}
+
+func (x *Remainder) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remainder.ProtoReflect.Descriptor instead.
+func (*Remainder) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Remainder) GetHoldState() HoldState {
+	if x != nil {
+		return x.HoldState
+	}
+	return HoldState_HOLD_STATE_UNSPECIFIED
+}
+
+func (x *Remainder) GetCaptured() int64 {
+	if x != nil && x.Captured != nil {
+		return *x.Captured
+	}
+	return 0
+}
+
+func (x *Remainder) GetLegs() []*Remainder_Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
 type Operation_Leg struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Wallet uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
@@ -1169,7 +1424,7 @@ type Operation_Leg struct {
 
 func (x *Operation_Leg) Reset() {
 	*x = Operation_Leg{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1436,7 @@ func (x *Operation_Leg) String() string {
 func (*Operation_Leg) ProtoMessage() {}
 
 func (x *Operation_Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1487,7 @@ type Operation_Transfer struct {
 
 func (x *Operation_Transfer) Reset() {
 	*x = Operation_Transfer{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1499,7 @@ func (x *Operation_Transfer) String() string {
 func (*Operation_Transfer) ProtoMessage() {}
 
 func (x *Operation_Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1553,7 @@ type Operation_Hold struct {
 
 func (x *Operation_Hold) Reset() {
 	*x = Operation_Hold{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1565,7 @@ func (x *Operation_Hold) String() string {
 func (*Operation_Hold) ProtoMessage() {}
 
 func (x *Operation_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1644,7 @@ type Operation_Capture struct {
 
 func (x *Operation_Capture) Reset() {
 	*x = Operation_Capture{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1656,7 @@ func (x *Operation_Capture) String() string {
 func (*Operation_Capture) ProtoMessage() {}
 
 func (x *Operation_Capture) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1703,7 @@ type Operation_Void struct {
 
 func (x *Operation_Void) Reset() {
 	*x = Operation_Void{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1715,7 @@ func (x *Operation_Void) String() string {
 func (*Operation_Void) ProtoMessage() {}
 
 func (x *Operation_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1753,7 @@ type Operation_Amendment struct {
 
 func (x *Operation_Amendment) Reset() {
 	*x = Operation_Amendment{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[19]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1765,7 @@ func (x *Operation_Amendment) String() string {
 func (*Operation_Amendment) ProtoMessage() {}
 
 func (x *Operation_Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[19]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1843,7 @@ type RecordedOperation_Step struct {
 
 func (x *RecordedOperation_Step) Reset() {
 	*x = RecordedOperation_Step{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[20]
+	mi := &file_meridian_v1_operations_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1855,7 @@ func (x *RecordedOperation_Step) String() string {
 func (*RecordedOperation_Step) ProtoMessage() {}
 
 func (x *RecordedOperation_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[20]
+	mi := &file_meridian_v1_operations_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1913,7 @@ type DrawsReply_Draw struct {
 
 func (x *DrawsReply_Draw) Reset() {
 	*x = DrawsReply_Draw{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[21]
+	mi := &file_meridian_v1_operations_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1925,7 @@ func (x *DrawsReply_Draw) String() string {
 func (*DrawsReply_Draw) ProtoMessage() {}
 
 func (x *DrawsReply_Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[21]
+	mi := &file_meridian_v1_operations_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1979,7 @@ type LostRecord_Draw struct {
 
 func (x *LostRecord_Draw) Reset() {
 	*x = LostRecord_Draw{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[22]
+	mi := &file_meridian_v1_operations_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1991,7 @@ func (x *LostRecord_Draw) String() string {
 func (*LostRecord_Draw) ProtoMessage() {}
 
 func (x *LostRecord_Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[22]
+	mi := &file_meridian_v1_operations_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +2031,7 @@ type LostRecord_PostedLate struct {
 
 func (x *LostRecord_PostedLate) Reset() {
 	*x = LostRecord_PostedLate{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[23]
+	mi := &file_meridian_v1_operations_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +2043,7 @@ func (x *LostRecord_PostedLate) String() string {
 func (*LostRecord_PostedLate) ProtoMessage() {}
 
 func (x *LostRecord_PostedLate) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[23]
+	mi := &file_meridian_v1_operations_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,6 +2069,67 @@ func (x *LostRecord_PostedLate) GetPosted() *Position {
 func (x *LostRecord_PostedLate) GetConfirmed() int64 {
 	if x != nil {
 		return x.Confirmed
+	}
+	return 0
+}
+
+type Remainder_Leg struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Wallet uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	// How much can still be captured or refunded. Neither amount is negative.
+	Left          int64 `protobuf:"fixed64,2,opt,name=left,proto3" json:"left,omitempty"`
+	Refunded      int64 `protobuf:"fixed64,3,opt,name=refunded,proto3" json:"refunded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remainder_Leg) Reset() {
+	*x = Remainder_Leg{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remainder_Leg) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remainder_Leg) ProtoMessage() {}
+
+func (x *Remainder_Leg) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remainder_Leg.ProtoReflect.Descriptor instead.
+func (*Remainder_Leg) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *Remainder_Leg) GetWallet() uint64 {
+	if x != nil {
+		return x.Wallet
+	}
+	return 0
+}
+
+func (x *Remainder_Leg) GetLeft() int64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *Remainder_Leg) GetRefunded() int64 {
+	if x != nil {
+		return x.Refunded
 	}
 	return 0
 }
@@ -1947,14 +2263,46 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x04hold\x18\x01 \x01(\v2\x15.meridian.v1.IdentityR\x04hold\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x10R\x06amount\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x03 \x01(\x10R\texpiresAt*\xbc\x01\n" +
+	"expires_at\x18\x03 \x01(\x10R\texpiresAt\"\xd1\x02\n" +
+	"\vLineDetails\x121\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1d.meridian.v1.LineDetails.KindR\x04kind\x12'\n" +
+	"\fcounterparty\x18\x02 \x01(\x06H\x00R\fcounterparty\x88\x01\x01\x12\x1f\n" +
+	"\vheld_change\x18\x03 \x01(\x10R\n" +
+	"heldChange\x121\n" +
+	"\boriginal\x18\x04 \x01(\v2\x15.meridian.v1.IdentityR\boriginal\"\x80\x01\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rKIND_TRANSFER\x10\x01\x12\x0f\n" +
+	"\vKIND_REFUND\x10\x02\x12\r\n" +
+	"\tKIND_HOLD\x10\x03\x12\x10\n" +
+	"\fKIND_CAPTURE\x10\x04\x12\r\n" +
+	"\tKIND_VOID\x10\x05\x12\x0e\n" +
+	"\n" +
+	"KIND_TERMS\x10\x06B\x0f\n" +
+	"\r_counterparty\"\xef\x01\n" +
+	"\tRemainder\x125\n" +
+	"\n" +
+	"hold_state\x18\x01 \x01(\x0e2\x16.meridian.v1.HoldStateR\tholdState\x12\x1f\n" +
+	"\bcaptured\x18\x02 \x01(\x10H\x00R\bcaptured\x88\x01\x01\x12.\n" +
+	"\x04legs\x18\x03 \x03(\v2\x1a.meridian.v1.Remainder.LegR\x04legs\x1aM\n" +
+	"\x03Leg\x12\x16\n" +
+	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12\x12\n" +
+	"\x04left\x18\x02 \x01(\x10R\x04left\x12\x1a\n" +
+	"\brefunded\x18\x03 \x01(\x10R\brefundedB\v\n" +
+	"\t_captured*\xbc\x01\n" +
 	"\fWalletStatus\x12\x1d\n" +
 	"\x19WALLET_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12WALLET_STATUS_OPEN\x10\x01\x12\x1f\n" +
 	"\x1bWALLET_STATUS_DEBITS_FROZEN\x10\x02\x12\x18\n" +
 	"\x14WALLET_STATUS_FROZEN\x10\x03\x12\x18\n" +
 	"\x14WALLET_STATUS_CLOSED\x10\x04\x12 \n" +
-	"\x1cWALLET_STATUS_CREDITS_FROZEN\x10\x05B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
+	"\x1cWALLET_STATUS_CREDITS_FROZEN\x10\x05*\x84\x01\n" +
+	"\tHoldState\x12\x1a\n" +
+	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fHOLD_STATE_OPEN\x10\x01\x12\x17\n" +
+	"\x13HOLD_STATE_CAPTURED\x10\x02\x12\x15\n" +
+	"\x11HOLD_STATE_VOIDED\x10\x03\x12\x16\n" +
+	"\x12HOLD_STATE_EXPIRED\x10\x04B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
 
 var (
 	file_meridian_v1_operations_proto_rawDescOnce sync.Once
@@ -1968,80 +2316,89 @@ func file_meridian_v1_operations_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_operations_proto_rawDescData
 }
 
-var file_meridian_v1_operations_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_meridian_v1_operations_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_meridian_v1_operations_proto_goTypes = []any{
 	(WalletStatus)(0),                  // 0: meridian.v1.WalletStatus
-	(RecordedOperation_Step_Action)(0), // 1: meridian.v1.RecordedOperation.Step.Action
-	(*Identity)(nil),                   // 2: meridian.v1.Identity
-	(*Operation)(nil),                  // 3: meridian.v1.Operation
-	(*RecordedOperation)(nil),          // 4: meridian.v1.RecordedOperation
-	(*WalletsRequest)(nil),             // 5: meridian.v1.WalletsRequest
-	(*WalletsReply)(nil),               // 6: meridian.v1.WalletsReply
-	(*Wallet)(nil),                     // 7: meridian.v1.Wallet
-	(*DrawsRequest)(nil),               // 8: meridian.v1.DrawsRequest
-	(*DrawsReply)(nil),                 // 9: meridian.v1.DrawsReply
-	(*LostRecord)(nil),                 // 10: meridian.v1.LostRecord
-	(*LostRecordsRequest)(nil),         // 11: meridian.v1.LostRecordsRequest
-	(*LostRecordsReply)(nil),           // 12: meridian.v1.LostRecordsReply
-	(*HoldsRequest)(nil),               // 13: meridian.v1.HoldsRequest
-	(*HoldsReply)(nil),                 // 14: meridian.v1.HoldsReply
-	(*OpenHold)(nil),                   // 15: meridian.v1.OpenHold
-	(*Operation_Leg)(nil),              // 16: meridian.v1.Operation.Leg
-	(*Operation_Transfer)(nil),         // 17: meridian.v1.Operation.Transfer
-	(*Operation_Hold)(nil),             // 18: meridian.v1.Operation.Hold
-	(*Operation_Capture)(nil),          // 19: meridian.v1.Operation.Capture
-	(*Operation_Void)(nil),             // 20: meridian.v1.Operation.Void
-	(*Operation_Amendment)(nil),        // 21: meridian.v1.Operation.Amendment
-	(*RecordedOperation_Step)(nil),     // 22: meridian.v1.RecordedOperation.Step
-	(*DrawsReply_Draw)(nil),            // 23: meridian.v1.DrawsReply.Draw
-	(*LostRecord_Draw)(nil),            // 24: meridian.v1.LostRecord.Draw
-	(*LostRecord_PostedLate)(nil),      // 25: meridian.v1.LostRecord.PostedLate
-	(*TransferId)(nil),                 // 26: meridian.v1.TransferId
-	(*ReadAt)(nil),                     // 27: meridian.v1.ReadAt
-	(*Position)(nil),                   // 28: meridian.v1.Position
+	(HoldState)(0),                     // 1: meridian.v1.HoldState
+	(RecordedOperation_Step_Action)(0), // 2: meridian.v1.RecordedOperation.Step.Action
+	(LineDetails_Kind)(0),              // 3: meridian.v1.LineDetails.Kind
+	(*Identity)(nil),                   // 4: meridian.v1.Identity
+	(*Operation)(nil),                  // 5: meridian.v1.Operation
+	(*RecordedOperation)(nil),          // 6: meridian.v1.RecordedOperation
+	(*WalletsRequest)(nil),             // 7: meridian.v1.WalletsRequest
+	(*WalletsReply)(nil),               // 8: meridian.v1.WalletsReply
+	(*Wallet)(nil),                     // 9: meridian.v1.Wallet
+	(*DrawsRequest)(nil),               // 10: meridian.v1.DrawsRequest
+	(*DrawsReply)(nil),                 // 11: meridian.v1.DrawsReply
+	(*LostRecord)(nil),                 // 12: meridian.v1.LostRecord
+	(*LostRecordsRequest)(nil),         // 13: meridian.v1.LostRecordsRequest
+	(*LostRecordsReply)(nil),           // 14: meridian.v1.LostRecordsReply
+	(*HoldsRequest)(nil),               // 15: meridian.v1.HoldsRequest
+	(*HoldsReply)(nil),                 // 16: meridian.v1.HoldsReply
+	(*OpenHold)(nil),                   // 17: meridian.v1.OpenHold
+	(*LineDetails)(nil),                // 18: meridian.v1.LineDetails
+	(*Remainder)(nil),                  // 19: meridian.v1.Remainder
+	(*Operation_Leg)(nil),              // 20: meridian.v1.Operation.Leg
+	(*Operation_Transfer)(nil),         // 21: meridian.v1.Operation.Transfer
+	(*Operation_Hold)(nil),             // 22: meridian.v1.Operation.Hold
+	(*Operation_Capture)(nil),          // 23: meridian.v1.Operation.Capture
+	(*Operation_Void)(nil),             // 24: meridian.v1.Operation.Void
+	(*Operation_Amendment)(nil),        // 25: meridian.v1.Operation.Amendment
+	(*RecordedOperation_Step)(nil),     // 26: meridian.v1.RecordedOperation.Step
+	(*DrawsReply_Draw)(nil),            // 27: meridian.v1.DrawsReply.Draw
+	(*LostRecord_Draw)(nil),            // 28: meridian.v1.LostRecord.Draw
+	(*LostRecord_PostedLate)(nil),      // 29: meridian.v1.LostRecord.PostedLate
+	(*Remainder_Leg)(nil),              // 30: meridian.v1.Remainder.Leg
+	(*TransferId)(nil),                 // 31: meridian.v1.TransferId
+	(*ReadAt)(nil),                     // 32: meridian.v1.ReadAt
+	(*Position)(nil),                   // 33: meridian.v1.Position
 }
 var file_meridian_v1_operations_proto_depIdxs = []int32{
-	26, // 0: meridian.v1.Identity.id:type_name -> meridian.v1.TransferId
-	26, // 1: meridian.v1.Operation.id:type_name -> meridian.v1.TransferId
-	17, // 2: meridian.v1.Operation.transfer:type_name -> meridian.v1.Operation.Transfer
-	18, // 3: meridian.v1.Operation.hold:type_name -> meridian.v1.Operation.Hold
-	19, // 4: meridian.v1.Operation.capture:type_name -> meridian.v1.Operation.Capture
-	20, // 5: meridian.v1.Operation.void:type_name -> meridian.v1.Operation.Void
-	21, // 6: meridian.v1.Operation.amendment:type_name -> meridian.v1.Operation.Amendment
-	3,  // 7: meridian.v1.RecordedOperation.request:type_name -> meridian.v1.Operation
-	22, // 8: meridian.v1.RecordedOperation.steps:type_name -> meridian.v1.RecordedOperation.Step
-	27, // 9: meridian.v1.WalletsRequest.at:type_name -> meridian.v1.ReadAt
-	7,  // 10: meridian.v1.WalletsReply.wallets:type_name -> meridian.v1.Wallet
+	31, // 0: meridian.v1.Identity.id:type_name -> meridian.v1.TransferId
+	31, // 1: meridian.v1.Operation.id:type_name -> meridian.v1.TransferId
+	21, // 2: meridian.v1.Operation.transfer:type_name -> meridian.v1.Operation.Transfer
+	22, // 3: meridian.v1.Operation.hold:type_name -> meridian.v1.Operation.Hold
+	23, // 4: meridian.v1.Operation.capture:type_name -> meridian.v1.Operation.Capture
+	24, // 5: meridian.v1.Operation.void:type_name -> meridian.v1.Operation.Void
+	25, // 6: meridian.v1.Operation.amendment:type_name -> meridian.v1.Operation.Amendment
+	5,  // 7: meridian.v1.RecordedOperation.request:type_name -> meridian.v1.Operation
+	26, // 8: meridian.v1.RecordedOperation.steps:type_name -> meridian.v1.RecordedOperation.Step
+	32, // 9: meridian.v1.WalletsRequest.at:type_name -> meridian.v1.ReadAt
+	9,  // 10: meridian.v1.WalletsReply.wallets:type_name -> meridian.v1.Wallet
 	0,  // 11: meridian.v1.Wallet.status:type_name -> meridian.v1.WalletStatus
-	28, // 12: meridian.v1.DrawsRequest.by:type_name -> meridian.v1.Position
-	23, // 13: meridian.v1.DrawsReply.draws:type_name -> meridian.v1.DrawsReply.Draw
-	24, // 14: meridian.v1.LostRecord.draw:type_name -> meridian.v1.LostRecord.Draw
-	28, // 15: meridian.v1.LostRecord.mark:type_name -> meridian.v1.Position
-	25, // 16: meridian.v1.LostRecord.posted_late:type_name -> meridian.v1.LostRecord.PostedLate
-	10, // 17: meridian.v1.LostRecordsRequest.after:type_name -> meridian.v1.LostRecord
-	10, // 18: meridian.v1.LostRecordsReply.records:type_name -> meridian.v1.LostRecord
-	27, // 19: meridian.v1.HoldsRequest.at:type_name -> meridian.v1.ReadAt
-	28, // 20: meridian.v1.HoldsRequest.after:type_name -> meridian.v1.Position
-	15, // 21: meridian.v1.HoldsReply.holds:type_name -> meridian.v1.OpenHold
-	28, // 22: meridian.v1.HoldsReply.next:type_name -> meridian.v1.Position
-	2,  // 23: meridian.v1.OpenHold.hold:type_name -> meridian.v1.Identity
-	16, // 24: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
-	2,  // 25: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
-	16, // 26: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
-	16, // 27: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
-	2,  // 28: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
-	2,  // 29: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
-	0,  // 30: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
-	1,  // 31: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
-	2,  // 32: meridian.v1.DrawsReply.Draw.original:type_name -> meridian.v1.Identity
-	23, // 33: meridian.v1.LostRecord.Draw.draw:type_name -> meridian.v1.DrawsReply.Draw
-	28, // 34: meridian.v1.LostRecord.PostedLate.posted:type_name -> meridian.v1.Position
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	33, // 12: meridian.v1.DrawsRequest.by:type_name -> meridian.v1.Position
+	27, // 13: meridian.v1.DrawsReply.draws:type_name -> meridian.v1.DrawsReply.Draw
+	28, // 14: meridian.v1.LostRecord.draw:type_name -> meridian.v1.LostRecord.Draw
+	33, // 15: meridian.v1.LostRecord.mark:type_name -> meridian.v1.Position
+	29, // 16: meridian.v1.LostRecord.posted_late:type_name -> meridian.v1.LostRecord.PostedLate
+	12, // 17: meridian.v1.LostRecordsRequest.after:type_name -> meridian.v1.LostRecord
+	12, // 18: meridian.v1.LostRecordsReply.records:type_name -> meridian.v1.LostRecord
+	32, // 19: meridian.v1.HoldsRequest.at:type_name -> meridian.v1.ReadAt
+	33, // 20: meridian.v1.HoldsRequest.after:type_name -> meridian.v1.Position
+	17, // 21: meridian.v1.HoldsReply.holds:type_name -> meridian.v1.OpenHold
+	33, // 22: meridian.v1.HoldsReply.next:type_name -> meridian.v1.Position
+	4,  // 23: meridian.v1.OpenHold.hold:type_name -> meridian.v1.Identity
+	3,  // 24: meridian.v1.LineDetails.kind:type_name -> meridian.v1.LineDetails.Kind
+	4,  // 25: meridian.v1.LineDetails.original:type_name -> meridian.v1.Identity
+	1,  // 26: meridian.v1.Remainder.hold_state:type_name -> meridian.v1.HoldState
+	30, // 27: meridian.v1.Remainder.legs:type_name -> meridian.v1.Remainder.Leg
+	20, // 28: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
+	4,  // 29: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
+	20, // 30: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
+	20, // 31: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
+	4,  // 32: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
+	4,  // 33: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
+	0,  // 34: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
+	2,  // 35: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
+	4,  // 36: meridian.v1.DrawsReply.Draw.original:type_name -> meridian.v1.Identity
+	27, // 37: meridian.v1.LostRecord.Draw.draw:type_name -> meridian.v1.DrawsReply.Draw
+	33, // 38: meridian.v1.LostRecord.PostedLate.posted:type_name -> meridian.v1.Position
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_operations_proto_init() }
@@ -2063,11 +2420,13 @@ func file_meridian_v1_operations_proto_init() {
 		(*LostRecord_Mark)(nil),
 		(*LostRecord_PostedLate_)(nil),
 	}
-	file_meridian_v1_operations_proto_msgTypes[16].OneofWrappers = []any{
+	file_meridian_v1_operations_proto_msgTypes[14].OneofWrappers = []any{}
+	file_meridian_v1_operations_proto_msgTypes[15].OneofWrappers = []any{}
+	file_meridian_v1_operations_proto_msgTypes[18].OneofWrappers = []any{
 		(*Operation_Hold_ExpiresAt)(nil),
 		(*Operation_Hold_ExpiresAfterNanos)(nil),
 	}
-	file_meridian_v1_operations_proto_msgTypes[19].OneofWrappers = []any{
+	file_meridian_v1_operations_proto_msgTypes[21].OneofWrappers = []any{
 		(*Operation_Amendment_OverdraftLimit)(nil),
 		(*Operation_Amendment_Status)(nil),
 	}
@@ -2076,8 +2435,8 @@ func file_meridian_v1_operations_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_operations_proto_rawDesc), len(file_meridian_v1_operations_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   24,
+			NumEnums:      4,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -207,6 +207,14 @@ export class Client {
     return reply.outcome ? decode.decidedOf(reply, reply.outcome) : { state: "pending" };
   }
 
+  /** What is left of a hold, transfer or capture. It is undefined unless one has been confirmed. */
+  async remainder(owner: bigint, id: v.Id): Promise<v.Remainder | undefined> {
+    const request = { owner: wire.walletOf(owner), id: wire.idOf(id), seen: this.seen, withRemainder: true };
+    const reply = await this.#read(calls.lookup, owner, request);
+    this.observe(reply.outcome?.timestamp ?? 0n);
+    return reply.remainder && decode.remainderOf(reply.remainder);
+  }
+
   /** Reads up to 10,000 wallets in one snapshot. With none, it only picks a timestamp. */
   async balances(wallets: readonly bigint[], at?: v.ReadAt): Promise<v.Snapshot<bigint>> {
     const read: Item = {

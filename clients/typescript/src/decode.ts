@@ -11,9 +11,11 @@ import type {
   Event,
   Identity,
   Leg,
+  LineDetails,
   Operation,
   Posting,
   Recorded,
+  Remainder,
   Status,
   Wallet,
 } from "./values.js";
@@ -24,8 +26,11 @@ export function identityOf(wire?: { owner?: bigint; id?: types.TransferId }): Id
 
 /** As the commands spell it. Release 0.1.0 gave none, and declined only for funds. */
 export function reasonOf(reason = types.DeclineReason.UNSPECIFIED): string {
-  const name: string | undefined = types.DeclineReason[reason || types.DeclineReason.FUNDS];
-  return (name ?? `reason-${reason}`).toLowerCase().replaceAll("_", "-");
+  return spelled(types.DeclineReason, reason || types.DeclineReason.FUNDS, "reason");
+}
+
+function spelled(names: Record<number, string>, value: number, unknown: string): string {
+  return (names[value] ?? `${unknown}-${value}`).toLowerCase().replaceAll("_", "-");
 }
 
 /** One that this version does not know surely forbids something. */
@@ -105,7 +110,25 @@ export function postingOf(line: ledger.StatementLine, withReference: boolean): P
   const { position, change, balanceAfter, cursor } = line;
   const { owner, id } = identityOf(position);
   const reference = withReference ? line.reference : undefined;
-  return { timestamp: position?.timestamp ?? 0n, owner, id, change, balanceAfter, cursor, reference };
+  const [timestamp, details] = [position?.timestamp ?? 0n, line.details && detailsOf(line.details)];
+  return { timestamp, owner, id, change, balanceAfter, cursor, reference, details };
+}
+
+function detailsOf({ kind, counterparty, heldChange, original }: operations.LineDetails): LineDetails {
+  return {
+    kind: spelled(operations.LineDetails_Kind, kind, "kind"),
+    counterparty,
+    heldChange,
+    original: original && identityOf(original),
+  };
+}
+
+export function remainderOf({ holdState, captured, legs }: operations.Remainder): Remainder {
+  return {
+    holdState: holdState ? spelled(operations.HoldState, holdState, "state") : undefined,
+    captured,
+    legs: legs.map(({ wallet, left, refunded }) => ({ wallet, left, refunded })),
+  };
 }
 
 export function commitOf(wire: ledger.Commit): Commit {

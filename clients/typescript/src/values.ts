@@ -177,8 +177,30 @@ export interface Posting extends Identity<bigint> {
   change: bigint;
   balanceAfter: bigint;
   cursor: string;
-  /** Only if references were asked for. */
+  /** These two come only if references were asked for. */
   reference?: string;
+  details?: LineDetails;
+}
+
+/** What an operation was, as one of its wallets sees it. */
+export interface LineDetails {
+  /** `transfer`, `refund`, `hold`, `capture`, `void` or `terms`. */
+  kind: string;
+  /** The wallet with the largest leg on the other side. */
+  counterparty?: bigint;
+  heldChange: bigint;
+  /** The hold that it settles, or the transfer that it refunds. */
+  original?: Identity<bigint>;
+}
+
+/** What has become of a hold, transfer or capture. No amount is negative. */
+export interface Remainder {
+  /** Of a hold: `open`, `captured`, `voided` or `expired`. */
+  holdState?: string;
+  /** What a hold's captures have paid, if it has one currency. */
+  captured?: bigint;
+  /** A hold's debits, or the legs of anything else. `left` can still be captured or refunded. */
+  legs: { wallet: bigint; left: bigint; refunded: bigint }[];
 }
 
 /** A row of the journal. */

@@ -111,7 +111,7 @@ impl pb::TransferReply {
 
 impl From<Identity> for pb::LookupRequest {
     fn from(identity: Identity) -> Self {
-        Self { owner: identity.owner, id: Some(identity.id.into()), seen: 0 }
+        Self { owner: identity.owner, id: Some(identity.id.into()), ..Self::default() }
     }
 }
 

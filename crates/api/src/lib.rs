@@ -9,6 +9,7 @@ mod calls;
 mod codec;
 mod columns;
 mod cursor;
+mod details;
 mod failure;
 mod feed;
 mod health;

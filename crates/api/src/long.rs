@@ -76,7 +76,7 @@ pub struct Lines {
     pub limit: Option<NonZeroU64>,
     /// Only those below this. With `newest_first`, the last line's cursor gives the next page.
     pub before: Option<Cursor>,
-    /// Each costs a lookup in its transfer's group. Otherwise they are left empty.
+    /// Gives each line its reference and its details, which costs a lookup in its transfer's group.
     pub with_references: bool,
 }
 
@@ -135,6 +135,7 @@ pub fn statement_part(
         balance_after,
         cursor: cursor(position),
         reference: String::new(),
+        details: None,
     };
     let lines = lines.iter().map(line).collect();
     pb::StatementPart { timestamp: timestamp.as_nanos(), lines, ..Default::default() }

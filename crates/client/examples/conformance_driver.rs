@@ -211,6 +211,26 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
             let each = |rows: Vec<(_, _, _)>| lines.extend(rows.into_iter().map(|it| it.1));
             client.statement_with(parse(wallet), Period::all(), wanted, each).await?;
         }
+        ["lines", wallet] => {
+            let wanted = Lines { with_references: true, ..Lines::default() };
+            let line = |(_, details, _): (_, Option<Box<LineDetails>>, _)| {
+                let LineDetails { kind, counterparty, held_change, original, .. } = *details?;
+                let (other, original) = (counterparty.unwrap_or(0), original.map_or(0, |it| it.id));
+                Some(format!("{} {other} {held_change} {original}", kind.name()))
+            };
+            let each = |rows: Vec<_>| lines.extend(rows.into_iter().filter_map(line));
+            client.statement_in_detail(parse(wallet), Period::all(), wanted, each).await?;
+        }
+        ["left", owner, id] => {
+            let identity = Identity { owner: parse(owner), id: parse(id) };
+            if let (_, Some(left)) = client.lookup_with_remainder(identity).await? {
+                let state = left.hold_state.map_or("none", HoldState::name);
+                lines.push(format!("{state} {}", left.captured.unwrap_or(0)));
+                let line =
+                    |LegRemainder { wallet, left, refunded }| format!("{wallet} {left} {refunded}");
+                lines.extend(left.legs.into_iter().map(line));
+            }
+        }
         ["journal", ref after @ ..] => {
             let each = |rows: Vec<(_, _)>| lines.extend(rows.iter().map(|it| row(it.1)));
             client.journal_with_cursors(period(after)?, each).await?;

@@ -264,7 +264,11 @@ impl BulkReads {
         for (Job { caller, group, at, query, .. }, answer) in self.finished.drain(..) {
             self.known.remove(&(caller, group));
             match answer {
-                Some(answer) => lane.order.answer(&mut lane.peers, caller, group, at, answer),
+                Some(answer) => {
+                    let newest =
+                        if let Answer::Page(page) = &answer { page.newest() } else { None };
+                    lane.order.answer(&mut lane.peers, caller, group, newest.unwrap_or(at), answer)
+                }
                 None => {
                     let message = LedgerMessage::Ask {
                         call: caller.call,

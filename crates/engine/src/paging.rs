@@ -59,7 +59,7 @@ fn read_of(message: &LedgerMessage) -> Option<Read<'_>> {
                     .original()
                     .map_or(Read::Decision(identity), |original| Read::Draw { identity, original })
             }
-            Query::Lookup(identity) | Query::Reference(identity) => Read::Decision(*identity),
+            Query::Lookup(identity) | Query::Line(identity, _) => Read::Decision(*identity),
             Query::Balances { wallets, how: ReadMode::States } => Read::States(wallets, *stamp),
             Query::Balances { wallets, .. } | Query::Slice(Slice { wallets, .. }) => {
                 Read::Balances(wallets, *stamp)

@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use meridian_model::{
-    Amendment, Expiry, Few, Identity, Leg, OpenHold, Reason, Terms, WalletId, WalletState,
-    WalletStatus,
+    Amendment, Expiry, Few, HoldState, Identity, Leg, LegRemainder, OpenHold, Reason, Remainder,
+    Terms, WalletId, WalletState, WalletStatus,
 };
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
@@ -44,6 +44,30 @@ impl Original {
 
     fn has_ended(&self, now: Timestamp) -> bool {
         self.settled_at.is_some() || self.expiry.is_some_and(|expiry| expiry < now)
+    }
+
+    fn remainder(&self, at: Timestamp, wallets: &impl Wallets) -> Remainder {
+        let credits = self.draws.iter().filter(|(then, leg)| *then <= at && leg.change > 0);
+        let paid: i128 = credits.map(|it| i128::from(it.1.change)).sum();
+        let hold_state = self.expiry.map(|expiry| match self.settled_at.filter(|&it| it <= at) {
+            Some(_) if paid > 0 => HoldState::Captured,
+            Some(_) => HoldState::Voided,
+            None if expiry < at => HoldState::Expired,
+            None => HoldState::Open,
+        });
+        let debits = || self.legs.iter().filter(|leg| leg.change < 0);
+        let currency = |leg: &Leg| wallets.opened_with(leg.wallet).currency;
+        let has_sum = debits().all(|one| debits().all(|other| currency(one) == currency(other)))
+            && debits().map(|it| -i128::from(it.change)).sum::<i128>() <= i64::MAX.into();
+        let of = |&Leg { wallet, change }| match (hold_state, self.left(wallet, at)) {
+            (None, left) => LegRemainder { wallet, left, refunded: change.abs() - left },
+            (Some(HoldState::Open), left) => LegRemainder { wallet, left, refunded: 0 },
+            (Some(_), _) => LegRemainder { wallet, left: 0, refunded: 0 },
+        };
+        let shown =
+            self.legs.iter().filter(|it| it.change < 0 || it.change > 0 && hold_state.is_none());
+        let captured = hold_state.filter(|_| has_sum).map(|_| paid as i64);
+        Remainder { hold_state, captured, legs: shown.map(of).collect() }
     }
 
     /// What a hold that has not expired reserves.
@@ -117,6 +141,20 @@ impl SerialLedger {
         let mut holds: Vec<_> = self.originals.iter().filter_map(open).collect();
         holds.sort_by_key(|it| (it.expiry, it.hold));
         holds
+    }
+
+    /// Every state that a hold or transfer was in between two timestamps, if it had been confirmed by the first.
+    pub fn remainders(
+        &self,
+        of: Identity,
+        (from, until): (Timestamp, Timestamp),
+        wallets: &impl Wallets,
+    ) -> Vec<Remainder> {
+        let found = self.originals.get(&of).filter(|it| it.confirmed_at <= from);
+        let Some(original) = found else { return Vec::new() };
+        let changes = original.draws.iter().map(|it| it.0).chain(original.settled_at);
+        let moments = changes.filter(|it| (from..=until).contains(it)).chain([from]);
+        moments.map(|at| original.remainder(at, wallets)).collect()
     }
 
     /// As slow as [`Self::holds_at`].

@@ -3,6 +3,7 @@
 
 pub mod columns;
 mod currency;
+mod details;
 pub mod feed;
 mod few;
 mod fingerprint;
@@ -23,6 +24,7 @@ mod transfer;
 mod write_off;
 
 pub use currency::Currency;
+pub use details::*;
 pub use few::Few;
 pub use fingerprint::Fingerprint;
 pub use format::*;

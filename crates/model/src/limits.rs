@@ -199,7 +199,7 @@ impl Request {
             Self::Open { wallets, .. } => wallets.len() / 64,
             // The page itself is read later, in the time that is set aside for bulk reads.
             Self::Scan { .. } => PAGE_WEIGHT - 1,
-            Self::Now | Self::Lookup(_) | Self::Find(_) | Self::Reference(_) => 0,
+            Self::Now | Self::Lookup(_) | Self::Find(_) | Self::Line(..) => 0,
         }
     }
 
@@ -217,7 +217,7 @@ impl Request {
             | Self::Now
             | Self::Lookup(_)
             | Self::Find(_)
-            | Self::Reference(_)
+            | Self::Line(..)
             | Self::Settled { .. } => false,
         }
     }
@@ -285,9 +285,7 @@ impl Metered {
         Some(match request {
             Request::Transfer(it) if it.legs.len() > SMALL_TRANSFER_LEGS => Self::WideTransfer,
             Request::Transfer(_) | Request::Open { .. } => return None,
-            Request::Now | Request::Lookup(_) | Request::Find(_) | Request::Reference(_) => {
-                Self::Small
-            }
+            Request::Now | Request::Lookup(_) | Request::Find(_) | Request::Line(..) => Self::Small,
             &Request::Wallets { at, .. } => match is_ahead(at) {
                 true => Self::Future,
                 false if request.is_bulk() => Self::Wide,

@@ -31,8 +31,8 @@ pub enum Request {
     Lookup(Identity),
     /// The same, but answered by [`Reply::Find`].
     Find(Identity),
-    /// Only that transfer's reference, however many legs it has. Answered by [`Reply::Reference`].
-    Reference(Identity),
+    /// Only what this wallet's statement shows of it, however many legs it has. Answered by [`Reply::Line`].
+    Line(Identity, WalletId),
     /// Answered by [`Reply::Balances`]. With no wallets it only picks a timestamp, which is how a
     /// long read gets the one that all its pages share. Every group must confirm a strong one.
     Balances { wallets: Few<WalletId>, at: ReadAt },
@@ -56,7 +56,7 @@ impl Request {
             | Self::Wallets { wallets, .. }
             | Self::Settled { wallets } => wallets.first().copied(),
             Self::Open { wallets, .. } => wallets.first().copied(),
-            Self::Lookup(identity) | Self::Find(identity) | Self::Reference(identity) => {
+            Self::Lookup(identity) | Self::Find(identity) | Self::Line(identity, _) => {
                 Some(identity.owner)
             }
             Self::Scan { .. } | Self::Now => None,
@@ -162,6 +162,8 @@ pub enum Scan {
     StatementBetween { wallet: WalletId, after: Position, before: Position },
     /// The group's present records of lost operations, whatever their timestamps.
     Lost { after: Option<crate::LostRecord> },
+    /// What is left of this hold or transfer. It has no row unless that was confirmed by the scan's timestamp.
+    Remainder { of: Identity },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -169,6 +171,13 @@ pub struct Page {
     pub rows: Rows,
     /// What to ask for next. `None` is the only sign of the end: a page may be short or empty.
     pub next: Option<Scan>,
+}
+
+impl Page {
+    /// The highest timestamp that it depends on, if that may be above the scan's.
+    pub fn newest(&self) -> Option<Timestamp> {
+        if let Rows::Remainder(Some(found)) = &self.rows { Some(found.newest) } else { None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -182,6 +191,7 @@ pub enum Rows {
     Postings(Vec<WalletPosting>),
     Draws(Vec<crate::Draw>),
     Lost(Vec<crate::LostRecord>),
+    Remainder(Option<Box<crate::RecentRemainder>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -249,6 +259,7 @@ impl Scan {
             | Self::StatementBetween { wallet, .. }
             | Self::Draws { wallet, .. }
             | Self::Holds { wallet, .. } => Some(wallet),
+            Self::Remainder { of } => Some(of.owner),
             _ => None,
         }
     }
@@ -313,8 +324,8 @@ pub enum Reply {
         timestamp: Timestamp,
         found: Found,
     },
-    /// It is empty if the transfer has no outcome.
-    Reference(Box<str>),
+    /// None if the transfer has no outcome.
+    Line(Option<Box<crate::LineDetails>>),
     /// In the order asked.
     Wallets(Vec<WalletState>),
     /// In the order asked.

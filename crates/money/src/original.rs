@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::{Action, Currency, Draw, Kind, Leg, Step, Transfer, WalletId};
+use meridian_model::{
+    Action, Currency, Draw, HoldState, Kind, Leg, LegRemainder, Remainder, Step, Transfer, WalletId,
+};
 use meridian_time::Timestamp;
 
 use crate::plan::ResolvedLeg;
@@ -76,9 +78,45 @@ impl Original {
     /// `total` is the wrapping sum of what the draws that have been counted took of all wallets. A capture that
     /// keeps the rest credits just what it releases, so any difference shows a void or a final capture.
     pub fn infer_end(&mut self, total: i64) {
+        self.has_ended |= self.released() != total.wrapping_sub(self.released());
+    }
+
+    /// The wrapping sum of what has been drawn from its debits.
+    fn released(&self) -> i64 {
         let taken = self.debits().filter_map(|leg| self.drawn.get(&leg.wallet));
-        let released = taken.fold(0, |sum: i64, &it| sum.wrapping_add(it));
-        self.has_ended |= released != total.wrapping_sub(released);
+        taken.fold(0, |sum, &it| sum.wrapping_add(it))
+    }
+
+    pub fn is_untouched(&self) -> bool {
+        self.drawn.is_empty() && !self.has_ended
+    }
+
+    /// `total` is as for [`Self::infer_end`].
+    pub fn remainder(&self, total: i64, at: Timestamp) -> Remainder {
+        let Some(expiry) = self.expiry else {
+            let of = |&ResolvedLeg { wallet, change, .. }| {
+                let left = self.undrawn(wallet);
+                LegRemainder { wallet, left, refunded: change.abs() - left }
+            };
+            let legs = self.legs.iter().filter(|leg| leg.change != 0).map(of).collect();
+            return Remainder { hold_state: None, captured: None, legs };
+        };
+        let paid = total.wrapping_sub(self.released());
+        let has_paid = paid != 0 || self.drawn.keys().any(|&it| self.change_of(it) > 0);
+        let state = match self.is_settled() {
+            true if has_paid => HoldState::Captured,
+            true => HoldState::Voided,
+            false if at > expiry => HoldState::Expired,
+            false => HoldState::Open,
+        };
+        let of = |&ResolvedLeg { wallet, .. }| {
+            let left = if state == HoldState::Open { self.undrawn(wallet) } else { 0 };
+            LegRemainder { wallet, left, refunded: 0 }
+        };
+        let has_sum = self.debits().is_sorted_by(|one, next| one.currency == next.currency)
+            && self.debits().try_fold(0, |sum: i64, it| sum.checked_sub(it.change)).is_some();
+        let (captured, legs) = (has_sum.then_some(paid), self.debits().map(of).collect());
+        Remainder { hold_state: Some(state), captured, legs }
     }
 
     pub fn leg_count(&self) -> usize {

@@ -3,6 +3,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -190,6 +191,24 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 	case "references":
 		for row, failed := range client.StatementWithReferences(ctx, unsigned(args[0]), meridian.Period{}) {
 			lines, err = append(lines, []any{row.Reference}), failed
+		}
+	case "lines":
+		for row, failed := range client.StatementWithReferences(ctx, unsigned(args[0]), meridian.Period{}) {
+			if failed != nil {
+				return nil, failed
+			}
+			it := row.Details
+			other, original := cmp.Or(it.Counterparty, new(uint64)), cmp.Or(it.Original, &meridian.Identity{})
+			lines = append(lines, []any{it.Kind, *other, it.HeldChange, original.ID})
+		}
+	case "left":
+		left, err := client.Remainder(ctx, unsigned(args[0]), id(args[1]))
+		if left == nil {
+			return nil, err
+		}
+		lines = append(lines, []any{cmp.Or(left.HoldState, "none"), *cmp.Or(left.Captured, new(int64))})
+		for _, leg := range left.Legs {
+			lines = append(lines, []any{leg.Wallet, leg.Left, leg.Refunded})
 		}
 	case "journal":
 		for row, failed := range client.Journal(ctx, period(args)) {

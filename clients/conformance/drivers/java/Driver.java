@@ -239,6 +239,23 @@ public final class Driver {
       case "references" ->
           client.statementWithReferences(
               parseUnsignedLong(words.get(1)), Period.ALL, it -> lines.add(it.reference()));
+      case "lines" ->
+          client.statementWithReferences(
+              parseUnsignedLong(words.get(1)),
+              Period.ALL,
+              row -> {
+                var it = row.details().orElseThrow();
+                String other = toUnsignedString(it.counterparty().orElse(0L));
+                var original = it.original().map(of -> number(of.id())).orElse(BigInteger.ZERO);
+                lines.add(it.kind() + " " + other + " " + it.heldChange() + " " + original);
+              });
+      case "left" -> {
+        var found = client.remainder(parseUnsignedLong(words.get(1)), id(words.get(2))).join();
+        for (var left : found.stream().toList()) {
+          lines.add(left.holdState().orElse("none") + " " + left.captured().orElse(0L));
+          left.legs().forEach(it -> lines.add(it.wallet() + " " + it.left() + " " + it.refunded()));
+        }
+      }
       case "journal" ->
           client.journal(
               period(words, 1),

@@ -135,6 +135,18 @@ async function run([command = "", ...words]: string[]): Promise<Line[]> {
       return listed(client.statement(number(0), { after: words[1] }), rowLine);
     case "references":
       return listed(client.statement(number(0), { references: true }), (it) => [it.reference]);
+    case "lines":
+      return listed(client.statement(number(0), { references: true }), ({ details: it }) => [
+        it?.kind,
+        it?.counterparty ?? 0,
+        it?.heldChange,
+        it?.original?.id ?? 0,
+      ]);
+    case "left": {
+      const left = await client.remainder(number(0), number(1));
+      const legs = left?.legs.map((it) => [it.wallet, it.left, it.refunded]) ?? [];
+      return left ? [[left.holdState ?? "none", left.captured ?? 0], ...legs] : [];
+    }
     case "journal":
       return listed(client.journal({ after: words[0] }), (it) => [
         it.timestamp,

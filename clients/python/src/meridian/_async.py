@@ -35,6 +35,7 @@ from meridian._values import (
     Outcome,
     Posting,
     ReadAt,
+    Remainder,
     SettledBalance,
     SettledBalances,
     Snapshot,
@@ -259,6 +260,14 @@ class AsyncClient:
             return Lookup("nothing", timestamp=reply.timestamp)
         return Lookup("pending")
 
+    async def remainder(self, owner: int, id: int) -> Remainder | None:
+        """What is left of a hold, transfer or capture. `None` unless one has been confirmed."""
+        request = ledger.LookupRequest(owner=owner, id=_wire.encode_id(id), with_remainder=True)
+        links, tries = self._session().links, Tries(owner, self._deadline())
+        reply = await _calls.read(links, tries, "Lookup", request, ledger.LookupReply)
+        self._note(reply.outcome.timestamp)
+        return _wire.decode_remainder(reply.remainder) if reply.HasField("remainder") else None
+
     async def balances(self, wallets: Iterable[int], at: ReadAt = None) -> Snapshot:
         """Up to 10,000 wallets in one snapshot. With none, it only picks a timestamp."""
         snapshot: Snapshot = await self._exchange(Read(wallets, at, self._deadline()))
@@ -310,7 +319,7 @@ class AsyncClient:
     ) -> AsyncGenerator[Posting, None]:
         """The wallet's postings above `after`, in order. It ends normally only when complete.
 
-        With `references`, each has its transfer's reference, which costs a lookup for each line.
+        With `references`, each has its reference and details, which costs a lookup for each line.
         """
         return _rows(self._statement_pages(wallet, after, until, references))
 

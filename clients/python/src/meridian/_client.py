@@ -24,6 +24,7 @@ from meridian._values import (
     Outcome,
     Posting,
     ReadAt,
+    Remainder,
     SettledBalances,
     Snapshot,
     Transfer,
@@ -145,6 +146,10 @@ class Client:
         """What became of a transfer. "nothing" does not rule out a copy still on its way."""
         return _run(self._inner.lookup(owner, id))
 
+    def remainder(self, owner: int, id: int) -> Remainder | None:
+        """What is left of a hold, transfer or capture. `None` unless one has been confirmed."""
+        return _run(self._inner.remainder(owner, id))
+
     def balances(self, wallets: Iterable[int], at: ReadAt = None) -> Snapshot:
         """Up to 10,000 wallets in one snapshot. With none, it only picks a timestamp."""
         return _run(self._inner.balances(list(wallets), at))
@@ -166,7 +171,7 @@ class Client:
     ) -> Iterator[Posting]:
         """The wallet's postings above `after`, in order. It ends normally only when complete.
 
-        With `references`, each has its transfer's reference, which costs a lookup for each line.
+        With `references`, each has its reference and details, which costs a lookup for each line.
         """
         return _rows(self._inner._statement_pages(wallet, after, until, references))
 

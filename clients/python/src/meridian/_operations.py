@@ -111,10 +111,6 @@ def encode(it: Operation) -> pb.Operation:
     return wire
 
 
-def _decode_identity(wire: pb.Identity) -> Identity:
-    return Identity(wire.owner, _wire.decode_id(wire.id))
-
-
 def _decode_request(wire: pb.Operation) -> Operation:
     asked = [*wire.transfer.legs, *wire.hold.legs, *wire.capture.legs]
     common: dict[str, Any] = {
@@ -131,16 +127,16 @@ def _decode_request(wire: pb.Operation) -> Operation:
             expires = wire.hold.expires_at or _ExactLength(wire.hold.expires_after_nanos)
             return Hold(expires=expires, owner=wire.owner, **legs, **common)
         case "capture":
-            hold, keep_rest = _decode_identity(wire.capture.hold), wire.capture.keep_rest
+            hold, keep_rest = _wire.decode_identity(wire.capture.hold), wire.capture.keep_rest
             return Capture(hold=hold, keep_rest=keep_rest, owner=wire.owner, **legs, **common)
         case "void":
-            return Void(hold=_decode_identity(wire.void.hold), owner=wire.owner, **common)
+            return Void(hold=_wire.decode_identity(wire.void.hold), owner=wire.owner, **common)
         case "amendment":
             status = _STATUS_NAMES.get(wire.amendment.status)
             limit = None if status else wire.amendment.overdraft_limit
             return Amendment(wallet=wire.owner, overdraft_limit=limit, status=status, **common)
     transfer = wire.transfer
-    refunds = _decode_identity(transfer.refunds) if transfer.HasField("refunds") else None
+    refunds = _wire.decode_identity(transfer.refunds) if transfer.HasField("refunds") else None
     return Transfer(
         owner=wire.owner, refunds=refunds, privileged=transfer.privileged, **legs, **common
     )
@@ -167,4 +163,4 @@ def decode_wallet(wire: pb.Wallet) -> Wallet:
 
 
 def decode_open_hold(wire: pb.OpenHold) -> OpenHold:
-    return OpenHold(_decode_identity(wire.hold), wire.amount, wire.expires_at)
+    return OpenHold(_wire.decode_identity(wire.hold), wire.amount, wire.expires_at)

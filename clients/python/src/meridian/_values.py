@@ -235,6 +235,32 @@ class Commit:
 
 
 @dataclass(frozen=True, slots=True)
+class LineDetails:
+    """What an operation was, as one of its wallets sees it."""
+
+    kind: str
+    """One of "transfer", "refund", "hold", "capture", "void" and "terms"."""
+    counterparty: int | None
+    """The wallet with the largest leg on the other side."""
+    held_change: int
+    original: Identity | None
+    """The hold that it settles, or the transfer that it refunds."""
+
+
+@dataclass(frozen=True, slots=True)
+class Remainder:
+    """What has become of a hold, transfer or capture. No amount is negative."""
+
+    hold_state: str | None
+    """Of a hold: "open", "captured", "voided" or "expired"."""
+    captured: int | None
+    """What a hold's captures have paid, if it has one currency."""
+    left: Mapping[int, int]
+    """How much of each wallet's leg can still be captured or refunded."""
+    refunded: Mapping[int, int]
+
+
+@dataclass(frozen=True, slots=True)
 class Posting:
     timestamp: int
     owner: int
@@ -245,6 +271,8 @@ class Posting:
     """As in `Commit`."""
     reference: str | None = None
     """`None` from a `statement` that was not asked for `references`."""
+    details: LineDetails | None = None
+    """They come with the reference."""
 
 
 @dataclass(frozen=True, slots=True)

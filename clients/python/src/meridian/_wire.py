@@ -1,16 +1,35 @@
 """Between the values of this package and the generated messages."""
 
 import operator
+from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 
-from meridian._values import LEASED, UNBLOCKED, After, Outcome, Posting, ReadAt, Stale, Transfer
+from meridian._values import (
+    LEASED,
+    UNBLOCKED,
+    After,
+    Identity,
+    LineDetails,
+    Outcome,
+    Posting,
+    ReadAt,
+    Remainder,
+    Stale,
+    Transfer,
+)
 from meridian.v1 import ledger_pb2 as ledger
+from meridian.v1 import operations_pb2 as operations
 from meridian.v1 import types_pb2 as pb
 
-_REASONS = {
-    number: name.removeprefix("DECLINE_REASON_").lower().replace("_", "-")
-    for name, number in pb.DeclineReason.items()
-}
+
+def _names(values: Iterable[tuple[str, int]], prefix: str) -> dict[int, str]:
+    """As the commands spell them."""
+    return {number: name.removeprefix(prefix).lower().replace("_", "-") for name, number in values}
+
+
+_REASONS = _names(pb.DeclineReason.items(), "DECLINE_REASON_")
+_KINDS = _names(operations.LineDetails.Kind.items(), "KIND_")
+_HOLD_STATES = _names(operations.HoldState.items(), "HOLD_STATE_")
 
 
 def checked_id(id: int) -> int:
@@ -36,7 +55,26 @@ def decode_transfer(wire: pb.Transfer) -> Transfer:
 def decode_posting(wire: ledger.StatementLine, has_reference: bool = True) -> Posting:
     at, change, balance = wire.position, wire.change, wire.balance_after
     text = wire.reference if has_reference else None
-    return Posting(at.timestamp, at.owner, decode_id(at.id), change, balance, wire.cursor, text)
+    details = _decode_line(wire.details) if has_reference and wire.HasField("details") else None
+    id = decode_id(at.id)
+    return Posting(at.timestamp, at.owner, id, change, balance, wire.cursor, text, details)
+
+
+def decode_identity(wire: operations.Identity) -> Identity:
+    return Identity(wire.owner, decode_id(wire.id))
+
+
+def _decode_line(wire: operations.LineDetails) -> LineDetails:
+    other = wire.counterparty if wire.HasField("counterparty") else None
+    original = decode_identity(wire.original) if wire.HasField("original") else None
+    return LineDetails(_KINDS.get(wire.kind, str(wire.kind)), other, wire.held_change, original)
+
+
+def decode_remainder(wire: operations.Remainder) -> Remainder:
+    state = _HOLD_STATES.get(wire.hold_state, str(wire.hold_state)) if wire.hold_state else None
+    captured = wire.captured if wire.HasField("captured") else None
+    left = {leg.wallet: leg.left for leg in wire.legs}
+    return Remainder(state, captured, left, {leg.wallet: leg.refunded for leg in wire.legs})
 
 
 def decode_reason(number: int) -> str:

@@ -10,11 +10,12 @@ use std::num::NonZeroU64;
 use anyhow::ensure;
 use indicatif::ProgressBar;
 use meridian_client::{Client, Cursor, Error, Lines, Period, Role};
-use meridian_model::{Commit, Position, StatementLine, WalletBalance, WalletId};
+use meridian_model::{Commit, LineDetails, Position, StatementLine, WalletBalance, WalletId};
 use meridian_time::{Span, Timestamp};
 use serde::Serialize;
 
 use super::content::Content;
+use super::details::Details;
 use super::half_applied;
 use super::json::{Id, as_text, ts_and_time};
 use super::reconcile::{Reconciliation, reconcile};
@@ -84,14 +85,14 @@ impl<R: fmt::Display> fmt::Display for WithCursor<R> {
 pub struct Statement {
     /// The wallet's number.
     wallet: WalletId,
-    /// List the newest N, newest first and with their references. --after CURSOR gives the next N.
+    /// List the newest N, newest first and with their details. --after CURSOR gives the next N.
     #[arg(long, value_name = "N")]
     newest: Option<NonZeroU64>,
     /// List the oldest N.
     #[arg(long, value_name = "N", conflicts_with = "newest")]
     limit: Option<NonZeroU64>,
-    /// Give each line's reference. That makes a long statement much slower.
-    #[arg(long)]
+    /// Give each line's kind, counterparty, change of held money, original and reference. That makes a long statement slower.
+    #[arg(long, visible_alias = "details")]
     references: bool,
     #[command(flatten)]
     period: PeriodArgs,
@@ -119,15 +120,14 @@ impl Statement {
             format!("{:30}  {:>14}  {:>16}  {:>10}  id", "time", "change", "balance", "owner");
         let mut listing = Listing::new(&self.session, "postings", self.period.header(&header))
             .in_lines(self.period.jsonl);
-        let row =
-            |(line, reference, cursor)| self.period.row(cursor, Posting::from((line, reference)));
+        let row = |(line, details, cursor)| self.period.row(cursor, Posting::new(line, details));
         let mut left_out = None;
-        let each = |rows: Vec<(StatementLine, String, Cursor)>| {
+        let each = |rows: Vec<(StatementLine, _, Cursor)>| {
             let room = limit.map_or(usize::MAX, |it| (it.get() - listing.rows) as usize);
             left_out = left_out.or(rows.get(room).map(|it| it.0.position.timestamp));
             listing.add(rows.into_iter().take(room).map(row));
         };
-        let until = client.statement_with(self.wallet, period, lines, each).await;
+        let until = client.statement_in_detail(self.wallet, period, lines, each).await;
         let cut_at = left_out.filter(|_| !newest_first).map(|next| next - Span::NANOSECOND);
         listing
             .finish(until.map(|ts| Ending { ts: cut_at.unwrap_or(ts), more: left_out.is_some() }))
@@ -366,30 +366,24 @@ struct Posting {
     id: Id,
     change: i64,
     balance: i64,
-    #[serde(skip_serializing_if = "String::is_empty")]
-    reference: String,
+    #[serde(flatten)]
+    details: Option<Details>,
 }
 
-impl From<(StatementLine, String)> for Posting {
-    fn from((line, reference): (StatementLine, String)) -> Self {
-        let StatementLine { position, change, balance_after } = line;
-        let Position { timestamp, identity } = position;
-        Self {
-            ts: timestamp,
-            owner: identity.owner,
-            id: Id(identity.id),
-            change,
-            balance: balance_after,
-            reference,
-        }
+impl Posting {
+    fn new(line: StatementLine, details: Option<Box<LineDetails>>) -> Self {
+        let StatementLine { position: Position { timestamp, identity }, change, .. } = line;
+        let (owner, id, details) =
+            (identity.owner, Id(identity.id), details.map(|it| Details::from(*it)));
+        Self { ts: timestamp, owner, id, change, balance: line.balance_after, details }
     }
 }
 
 impl fmt::Display for Posting {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { ts, owner, id, change, balance, reference } = self;
+        let Self { ts, owner, id, change, balance, details } = self;
         write!(f, "{}  {change:>+14}  {balance:>16}  {owner:>10}  {id}", date(*ts))?;
-        if reference.is_empty() { Ok(()) } else { write!(f, "  {reference:?}") }
+        details.iter().try_for_each(|details| write!(f, "  {details}"))
     }
 }
 

@@ -4,6 +4,7 @@
 //! `refused` or `unknown`. Only the last may have had an effect.
 
 mod content;
+mod details;
 mod feed;
 mod finance;
 pub mod half_applied;

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use meridian_client::{Role, SettledBalances};
-use meridian_model::{Found, Identity, ReadAt, WalletId};
+use meridian_client::{Client, Role, SettledBalances};
+use meridian_model::{Found, Identity, ReadAt, Verdict, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
 use serde_json::json;
 
 use super::Session;
 use super::content::Content;
+use super::details::Left;
 use super::json::{Id, ts_and_time};
 use super::times::{self, Moment, date, read_at};
 use super::write::Decided;
@@ -67,6 +68,8 @@ impl Lookup {
             decided: Decided,
             #[serde(flatten)]
             content: Content<'a>,
+            #[serde(flatten)]
+            left: Option<Left>,
         }
         let (client, _) = self.session.connect(Role::Auditor)?;
         let identity = Identity { owner: self.owner, id: self.id.0 };
@@ -82,11 +85,32 @@ impl Lookup {
                 "under way. Ask again in a moment.".into()
             }),
             (Found::Final(found), _) => {
-                let report = Report { decided: found.1.into(), content: Content::from(&found.0) };
-                output.print(&report, |report| format!("{}\n{}", report.decided, report.content))
+                let left = match found.1.verdict {
+                    Verdict::Confirmed => left_of(&client, identity).await,
+                    Verdict::Declined { .. } => None,
+                };
+                let report =
+                    Report { decided: found.1.into(), content: Content::from(&found.0), left };
+                output.print(&report, |Report { decided, content, left }| {
+                    format!(
+                        "{decided}\n{content}{}",
+                        left.as_ref().map(Left::to_string).unwrap_or_default()
+                    )
+                })
             }
         }
     }
+}
+
+/// A stopped shard can hold this up, though the outcome is known. That is then told without it.
+async fn left_of(client: &Client, identity: Identity) -> Option<Left> {
+    const PATIENCE: Duration = Duration::from_secs(3);
+    match tokio::time::timeout(PATIENCE, client.lookup_with_remainder(identity)).await {
+        Ok(Ok((_, remainder))) => return remainder.map(Left::from),
+        Ok(Err(why)) => eprintln!("cannot tell what is left of it: {why}"),
+        Err(_) => eprintln!("cannot tell what is left of it: a shard did not answer in time"),
+    }
+    None
 }
 
 #[derive(clap::Args)]

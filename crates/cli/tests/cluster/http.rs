@@ -298,3 +298,29 @@ fn callers_that_send_again_until_the_answer_is_final_pay_once_while_their_node_i
     assert_eq!(journal["end"]["rows"], (CALLERS * (EACH - 10)).to_string());
     assert_eq!(BTreeMap::from_iter(commits), told);
 }
+
+#[test]
+fn a_line_has_its_details_and_a_lookup_its_remainder_only_when_asked() {
+    let cluster = Cluster::start();
+    cluster.open(2, 100);
+    cluster.run("hold --id 1 --expires 1h --reference bill 1:-60 2:60").succeeds();
+    cluster.run("capture --id 2 --hold 1:1 --keep 1:-10 2:10").succeeds();
+    let [caller, ..] = Caller::all(&cluster);
+    let line =
+        |query: &str| caller.get(&format!("/v1/wallets/1/statement{query}"))["lines"][1].clone();
+    let original = json!({"owner": "1", "id": "1"});
+    let details =
+        json!({"kind": "capture", "counterparty": "2", "held_change": "-10", "original": original});
+    let asked = line("?with_references=true");
+    assert_eq!([&asked["details"], &asked["reference"]], [&details, &json!("bill")]);
+    assert_eq!(line("")["details"], Value::Null);
+    let left = |query: &str| {
+        caller.get(&format!("/v1/wallets/1/operations/1{query}"))["remainder"].clone()
+    };
+    let legs = json!([{"wallet": "1", "left": "50", "refunded": "0"}]);
+    assert_eq!(
+        left("?with_remainder=true"),
+        json!({"hold_state": "open", "captured": "10", "legs": legs})
+    );
+    assert_eq!(left(""), Value::Null);
+}

@@ -18,6 +18,7 @@ mod cookbook;
 mod cursors;
 mod damage;
 mod dead_node;
+mod details;
 mod dev;
 mod digests;
 mod edited_file;

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use meridian_api::{Cursor, Cursors, Lines, Malformed, Period, pb};
 use meridian_model::{
-    Commit, ReadAt, StatementLine, Total, WalletBalance, WalletId, WalletPosting,
+    Commit, LineDetails, ReadAt, StatementLine, Total, WalletBalance, WalletId, WalletPosting,
 };
 use meridian_time::Timestamp;
 use tonic::{Response, Status, Streaming};
@@ -62,13 +62,13 @@ trait Long {
 }
 
 impl Long for pb::StatementPart {
-    type Row = (StatementLine, String, Cursor);
+    type Row = (StatementLine, Option<Box<LineDetails>>, Cursor);
     fn decode(self, cursors: Cursors) -> Result<Part<Self::Row>, Malformed> {
         let mut cursor = cursors.reader();
         let row = |mut line: pb::StatementLine| {
-            let reference = std::mem::take(&mut line.reference);
+            let details = line.take_details()?;
             let (text, line) = (std::mem::take(&mut line.cursor), StatementLine::try_from(line)?);
-            Ok((line, reference, cursor(line.position, &text).or(Err(BAD_CURSOR))?))
+            Ok((line, details, cursor(line.position, &text).or(Err(BAD_CURSOR))?))
         };
         let rows = self.lines.into_iter().map(row).collect::<Result<_, _>>()?;
         Ok(Part {
@@ -158,7 +158,7 @@ impl Client {
         mut each: impl FnMut(Vec<StatementLine>),
     ) -> Result<Timestamp, Error> {
         let each = |rows: Vec<(_, _, _)>| each(rows.into_iter().map(|row| row.0).collect());
-        self.statement_with(wallet, period, Lines::default(), each).await
+        self.statement_in_detail(wallet, period, Lines::default(), each).await
     }
 
     /// The same newest first, with a limit, or with each line's reference beside it. It also gives the cursors.
@@ -168,6 +168,22 @@ impl Client {
         period: Period,
         lines: Lines,
         mut each: impl FnMut(Vec<(StatementLine, String, Cursor)>),
+    ) -> Result<Timestamp, Error> {
+        let row = |(line, details, cursor): (_, Option<Box<LineDetails>>, _)| {
+            (line, details.map(|it| it.reference.into()).unwrap_or_default(), cursor)
+        };
+        let each = |rows: Vec<_>| each(rows.into_iter().map(row).collect());
+        self.statement_in_detail(wallet, period, lines, each).await
+    }
+
+    /// The same with all of a line's details in place of its reference. It has none unless they are
+    /// [asked for](Lines::with_references), or if a write-off has lost its transfer.
+    pub async fn statement_in_detail(
+        &self,
+        wallet: WalletId,
+        period: Period,
+        lines: Lines,
+        mut each: impl FnMut(Vec<(StatementLine, Option<Box<LineDetails>>, Cursor)>),
     ) -> Result<Timestamp, Error> {
         let (seen, left) = (self.0.seen.nanos(), AtomicU64::new(lines.limit.map_or(!0, u64::from)));
         let call = |mut to: Connection, mut rest: Period| {

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use meridian_api::{Cursors, pb};
 use meridian_cluster::{Address, ClusterFile};
-use meridian_model::{Found, Identity, NodeId, Outcome, ReadAt, Transfer, WalletId};
+use meridian_model::{Found, Identity, NodeId, Outcome, ReadAt, Remainder, Transfer, WalletId};
 use meridian_time::{Interval, Timestamp};
 use tokio::sync::oneshot;
 
@@ -235,20 +235,40 @@ impl Client {
         &self,
         identity: Identity,
     ) -> Result<(Found, Timestamp), Error> {
+        let (found, timestamp, _) = self.look_up(identity, false).await?;
+        Ok((found, timestamp))
+    }
+
+    /// Of a confirmed hold, transfer or capture, this also tells what has become of it. So it waits as a
+    /// strong read of the owner's wallet does.
+    pub async fn lookup_with_remainder(
+        &self,
+        identity: Identity,
+    ) -> Result<(Found, Option<Remainder>), Error> {
+        let (found, _, remainder) = self.look_up(identity, true).await?;
+        Ok((found, remainder))
+    }
+
+    async fn look_up(
+        &self,
+        identity: Identity,
+        with_remainder: bool,
+    ) -> Result<(Found, Timestamp, Option<Remainder>), Error> {
         let owner = self.routes().to_write(identity.owner);
         let found = self.call(owner, |mut to| async move {
-            to.ledger
-                .lookup(pb::LookupRequest { seen: self.0.seen.nanos(), ..identity.into() })
-                .await
+            let seen = self.0.seen.nanos();
+            to.ledger.lookup(pb::LookupRequest { seen, with_remainder, ..identity.into() }).await
         });
-        let found = found.await?;
+        let mut found = found.await?;
         found.outcome.inspect(|it| self.0.seen.raise(Timestamp::from_nanos(it.timestamp)));
         let timestamp = Timestamp::from_nanos(found.timestamp);
         if found.state() == pb::lookup_reply::State::Nothing {
             self.0.seen.raise(timestamp);
         }
-        let found = Found::try_from(found).map_err(|malformed| Error::Refused(malformed.into()))?;
-        Ok((found, timestamp))
+        let refused = |malformed: meridian_api::Malformed| Error::Refused(malformed.into());
+        let remainder =
+            found.remainder.take().map(Remainder::try_from).transpose().map_err(refused)?;
+        Ok((Found::try_from(found).map_err(refused)?, timestamp, remainder))
     }
 
     /// Asks exactly this node, once. So do the methods below. All of them panic if the cluster

@@ -23,6 +23,7 @@ mod postings;
 mod reads;
 mod record;
 mod rejections;
+mod remainder;
 mod repairs;
 mod restore;
 mod rides;

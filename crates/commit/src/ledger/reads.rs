@@ -1,8 +1,8 @@
 //! Answers from the book. The caller has made sure that nothing can change at or below `at`.
 
 use meridian_model::{
-    Few, Found, Identity, Invalid, Page, Position, Rows, Scan, SettledBalance, WalletBalance,
-    WalletId,
+    Few, Found, Identity, Invalid, LineDetails, Page, Position, Rows, Scan, SettledBalance,
+    WalletBalance, WalletId,
 };
 use meridian_protocol::ports::{Account, Book, Slot, Unreadable};
 use meridian_protocol::wire::{Answer, Query, ReadMode};
@@ -59,7 +59,9 @@ impl<B: Book> Ledger<B> {
             return Ok(Some((at, Answer::HalfApplied(at))));
         }
         let answer = match query {
-            Query::Reference(_) => Answer::Reference(decision.transfer.reference),
+            &Query::Line(_, wallet) => {
+                Answer::Line(Box::new(LineDetails::of(&decision.transfer, wallet)))
+            }
             _ => Answer::Found(Found::Final(Box::new((decision.transfer, decision.outcome)))),
         };
         Ok(Some((decision.outcome.timestamp, answer)))
@@ -123,6 +125,12 @@ impl<B: Book> Ledger<B> {
                 self.postings((since, at), (from, after), limit as usize)?
             }
             Scan::Lost { after } => self.lost_records(after, limit as usize),
+            Scan::Remainder { of } => match self.find_at(of.owner, at) {
+                Ok(owner) => {
+                    Page { rows: Rows::Remainder(self.remainder(of, owner, at)?), next: None }
+                }
+                Err(unknown) => return self.if_sound(Answer::Invalid(unknown)),
+            },
             Scan::Feed { after } => self.events(after, at, limit as usize)?,
             Scan::Statement { wallet, after: edge }
             | Scan::StatementBetween { wallet, before: edge, .. } => {

@@ -202,7 +202,7 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
         | Request::Transfer(_)
         | Request::Lookup(_)
         | Request::Find(_)
-        | Request::Reference(_) => true,
+        | Request::Line(..) => true,
     };
     if fits { Ok(()) } else { Err(Invalid::Oversized) }
 }

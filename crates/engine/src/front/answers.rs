@@ -2,8 +2,7 @@
 
 use meridian_model::limits::Limit;
 use meridian_model::{
-    Endpoint, Failure, Found, GroupId, Invalid, Refusal, Reply, Request, SettledBalance,
-    WalletState,
+    Endpoint, Failure, GroupId, Invalid, Refusal, Reply, Request, SettledBalance, WalletState,
 };
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Answer, CallId};
@@ -135,14 +134,9 @@ impl Front {
                 // The log is closed up to the stamp, and `after` may be above that.
                 Reply::Find { timestamp: call.stamp, found }
             }
-            Answer::Found(found) if matches!(call.request, Request::Reference(_)) => {
-                Reply::Reference(match found {
-                    Found::Final(found) => found.0.reference,
-                    Found::Nothing | Found::Pending => "".into(),
-                })
-            }
+            Answer::Found(_) if matches!(call.request, Request::Line(..)) => Reply::Line(None),
             Answer::Found(found) => Reply::Lookup(found),
-            Answer::Reference(reference) => Reply::Reference(reference),
+            Answer::Line(details) => Reply::Line(Some(details)),
             Answer::Page(page) => Reply::Page(page),
             Answer::Slice(_) => unreachable!("no call could get it"),
         };

@@ -60,7 +60,7 @@ fn another_replica(lane: &Lane, request: &Request, group: GroupId, tries: u8) ->
             | Request::Wallets { .. }
             | Request::Lookup(_)
             | Request::Find(_)
-            | Request::Reference(_)
+            | Request::Line(..)
             | Request::Balances { at: ReadAt::Timestamp(_), .. }
     );
     let replicas = is_of_the_past.then(|| lane.turn.possible_replicas(group, false))?;

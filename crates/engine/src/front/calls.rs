@@ -2,7 +2,7 @@
 
 use meridian_links::Sent;
 use meridian_model::{
-    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId,
+    Few, Found, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId,
 };
 use meridian_protocol::ports::{Ticket, TokenId};
 use meridian_protocol::wire::{Answer, CallId, FrontRound, MovedUp, Query, ReadMode, Sequence};
@@ -139,7 +139,7 @@ impl Call {
             Request::Transfer(Transfer { identity, .. })
             | Request::Lookup(identity)
             | Request::Find(identity)
-            | Request::Reference(identity) => {
+            | Request::Line(identity, _) => {
                 asking.add(sharding.group_of(identity.owner), false);
             }
             Request::Scan { group, .. } => asking.add(*group, true),
@@ -173,16 +173,12 @@ impl Call {
             | (Answer::Conflict, Request::Transfer(_))
             | (
                 Answer::HalfApplied(_),
-                Request::Transfer(_)
-                | Request::Lookup(_)
-                | Request::Find(_)
-                | Request::Reference(_),
+                Request::Transfer(_) | Request::Lookup(_) | Request::Find(_) | Request::Line(..),
             )
             | (Answer::Opened { .. }, Request::Open { .. })
-            | (Answer::Reference(_), Request::Reference(_))
-            | (Answer::Found(_), Request::Lookup(_) | Request::Find(_) | Request::Reference(_)) => {
-                true
-            }
+            | (Answer::Line(_), Request::Line(..))
+            | (Answer::Found(Found::Nothing | Found::Pending), Request::Line(..))
+            | (Answer::Found(_), Request::Lookup(_) | Request::Find(_)) => true,
             (Answer::Newest, request) => request.asks_every_group(),
             (Answer::MovedUp(moved), Request::Balances { .. }) => {
                 self.is_unconfirmed
@@ -216,6 +212,7 @@ impl Call {
                             | (Rows::Holds(_), Scan::Holds { .. })
                             | (Rows::Draws(_), Scan::Draws { .. })
                             | (Rows::Lost(_), Scan::Lost { .. })
+                            | (Rows::Remainder(_), Scan::Remainder { .. })
                     )
                 };
                 is_of(scan) && page.next.is_none_or(is_of)
@@ -267,7 +264,7 @@ impl Asking {
             Request::Transfer(transfer) if is_hasty => Query::HastyTransfer(transfer.clone()),
             Request::Transfer(transfer) => Query::Transfer(transfer.clone()),
             Request::Lookup(identity) | Request::Find(identity) => Query::Lookup(*identity),
-            Request::Reference(identity) => Query::Reference(*identity),
+            Request::Line(identity, wallet) => Query::Line(*identity, *wallet),
             Request::Scan { scan, limit, .. } => Query::Scan { scan: *scan, limit: *limit },
             Request::Balances { wallets, .. }
             | Request::Wallets { wallets, .. }

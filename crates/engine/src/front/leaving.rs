@@ -117,7 +117,7 @@ pub(super) fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
         Reply::Now(_) => &mut counters.times_told,
         Reply::Lookup(_)
         | Reply::Find { .. }
-        | Reply::Reference(_)
+        | Reply::Line(_)
         | Reply::Wallets(_)
         | Reply::Settled { .. }
         | Reply::Balances { .. }

@@ -264,7 +264,7 @@ impl<B: Book> Group<B> {
         token: TokenTag,
     ) -> Option<Answer> {
         // Its leader may have lost the object of the archive that has this outcome.
-        if let (None, &(Query::Lookup(identity) | Query::Reference(identity))) =
+        if let (None, &(Query::Lookup(identity) | Query::Line(identity, _))) =
             (&self.leadership, query)
         {
             self.replica.leader().filter(|_| self.is_sound())?;

@@ -151,7 +151,7 @@ impl Permit {
             | Request::Open { .. }
             | Request::Lookup(_)
             | Request::Find(_)
-            | Request::Reference(_)
+            | Request::Line(..)
             | Request::Wallets { .. }
             | Request::Settled { .. }
             | Request::Balances { .. }

@@ -158,16 +158,10 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn lookup(&self, call: Call<pb::LookupRequest>) -> Answer<pb::LookupReply> {
-        let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
-        match caller(&call)
-            .ask_within(Request::Find(call.into_inner().try_into()?), left, seen)
-            .await
-        {
-            Reply::Find { timestamp, found } => {
-                Ok(Response::new(pb::LookupReply::new(timestamp, found)))
-            }
-            other => Err(failure(other)),
-        }
+        let sharding = self.node.cluster.load().sharding();
+        let read =
+            super::wallets::lookup(caller(&call), Deadline::of(&call), sharding, call.into_inner());
+        read.await.map(Response::new)
     }
 
     async fn balances(&self, call: Call<pb::BalancesRequest>) -> Answer<pb::BalancesReply> {

@@ -4,7 +4,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Lines, Period, RowCursors, pb, statement_part};
 use meridian_model::limits::PAGE_ROWS;
 use meridian_model::{
-    Failure, Identity, Position, Reply, Request, Rows, Scan, TransferId, WalletId,
+    Failure, Identity, LineDetails, Position, Reply, Request, Rows, Scan, TransferId, WalletId,
 };
 use meridian_time::Span;
 use tonic::Status;
@@ -45,9 +45,11 @@ impl LongRead {
             rows += lines.len() as u64;
             let mut part = statement_part(self.at, &lines, &cursors);
             if wanted.with_references {
-                let lookups = stream::iter(lines).map(|line| self.reference(line.position));
-                let references: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
-                part.lines.iter_mut().zip(references).for_each(|(line, it)| line.reference = it);
+                let lookups = stream::iter(lines).map(|line| self.details(line.position, wallet));
+                let found: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+                for (line, details) in part.lines.iter_mut().zip(found) {
+                    details.into_iter().for_each(|it| line.set_details(it));
+                }
             }
             out.send(part).await?;
         }
@@ -56,17 +58,37 @@ impl LongRead {
         out.send(pb::StatementPart { timestamp, end, ..Default::default() }).await
     }
 
-    /// It is empty if the owner's group has lost the transfer in a write-off.
-    async fn reference(&self, position: Position) -> Result<String, Status> {
-        match self.ask(Request::Reference(position.identity)).await {
-            Reply::Reference(reference) => Ok(reference.into()),
-            Reply::Failed(Failure::HalfApplied { .. }) => self.reference_in_journal(position).await,
-            other => Err(failure(other)),
+    /// None if the owner's group has lost the transfer in a write-off.
+    async fn details(
+        &self,
+        position: Position,
+        wallet: WalletId,
+    ) -> Result<Option<LineDetails>, Status> {
+        let found = match self.ask(Request::Line(position.identity, wallet)).await {
+            Reply::Line(found) => found.map(|it| *it),
+            Reply::Failed(Failure::HalfApplied { .. }) => self.in_journal(position, wallet).await?,
+            other => return Err(failure(other)),
+        };
+        let Some(mut details) = found else { return Ok(None) };
+        if let Some(hold) = details.hold_to_ask() {
+            match self.ask(Request::Line(hold, wallet)).await {
+                Reply::Line(found) => found.into_iter().for_each(|it| details.inherit(*it)),
+                Reply::Failed(Failure::HalfApplied { timestamp }) => {
+                    let found = self.in_journal(Position { timestamp, identity: hold }, wallet);
+                    found.await?.into_iter().for_each(|it| details.inherit(it));
+                }
+                other => return Err(failure(other)),
+            }
         }
+        Ok(Some(details))
     }
 
     /// The journal has a half-applied transfer if only other groups than its owner's have lost it.
-    async fn reference_in_journal(&self, position: Position) -> Result<String, Status> {
+    async fn in_journal(
+        &self,
+        position: Position,
+        wallet: WalletId,
+    ) -> Result<Option<LineDetails>, Status> {
         let Position { timestamp, identity: Identity { owner, id } } = position;
         let at = |owner, id| Position { timestamp, identity: Identity { owner, id } };
         let mut after = match (owner, id) {
@@ -78,11 +100,11 @@ impl LongRead {
             let page = self.page(self.sharding.group_of(owner), Scan::Journal { after }, 1).await?;
             let Rows::Journal(rows) = page.rows else { panic!("a journal's page has other rows") };
             if let Some(found) = rows.into_iter().find(|it| it.position() == position) {
-                return Ok(found.transfer.reference.into());
+                return Ok(Some(LineDetails::of(&found.transfer, wallet)));
             }
             match page.next {
                 Some(Scan::Journal { after: next }) if next < position => after = next,
-                _ => return Ok(String::new()),
+                _ => return Ok(None),
             }
         }
     }

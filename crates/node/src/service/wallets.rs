@@ -1,9 +1,12 @@
-//! `Wallets` and `Holds`. Each picks a timestamp as a read of balances would, and then reads at it.
+//! `Wallets`, `Holds` and a lookup's remainder. Each picks a timestamp as a read of balances would, and then reads at it.
 //! `SettledBalances`, `Draws` and `LostRecords` take one step.
 
 use meridian_api::pb;
 use meridian_model::limits::{PAGE_ROWS, SMALL_READ_WALLETS};
-use meridian_model::{LEGS_MAX, Position, ReadAt, Reply, Request, Rows, Scan, Sharding, WalletId};
+use meridian_model::{
+    Found, Identity, LEGS_MAX, Position, ReadAt, Reply, Request, Rows, Scan, Sharding, Verdict,
+    WalletId,
+};
 use meridian_time::Timestamp;
 use tonic::Status;
 
@@ -71,6 +74,35 @@ impl Snapshot {
         let holds = holds.into_iter().map(Into::into).collect();
         Ok(pb::HoldsReply { timestamp: self.at.as_nanos(), holds, next })
     }
+}
+
+pub async fn lookup(
+    caller: Caller,
+    deadline: Deadline,
+    sharding: Sharding,
+    request: pb::LookupRequest,
+) -> Result<pb::LookupReply, Status> {
+    let pb::LookupRequest { seen, with_remainder, .. } = request;
+    let of = Identity::try_from(request)?;
+    let (timestamp, found) = match caller.ask_within(Request::Find(of), deadline, seen).await {
+        Reply::Find { timestamp, found } => (timestamp, found),
+        other => return Err(failure(other)),
+    };
+    let is_confirmed = matches!(&found, Found::Final(it) if it.1.verdict == Verdict::Confirmed);
+    let mut reply = pb::LookupReply::new(timestamp, found);
+    if with_remainder && is_confirmed {
+        let read = pb::BalancesRequest { wallets: vec![of.owner], at: None, seen };
+        let snapshot = Snapshot::pick(caller, deadline, read).await?;
+        let (group, scan) = (sharding.group_of(of.owner), Scan::Remainder { of });
+        let page =
+            match snapshot.ask(Request::Scan { group, at: snapshot.at, scan, limit: 1 }).await {
+                Reply::Page(page) => *page,
+                other => return Err(failure(other)),
+            };
+        let Rows::Remainder(found) = page.rows else { panic!("a remainder has other rows") };
+        reply.remainder = found.map(|it| it.remainder.into());
+    }
+    Ok(reply)
 }
 
 pub async fn draws(

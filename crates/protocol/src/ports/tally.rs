@@ -216,6 +216,11 @@ impl TallyRange {
         Self { keys: start..beyond(&start[..4]), after: timestamp }
     }
 
+    /// The part of [`Self::drawn_from`] that is no amount.
+    pub fn ends_of(Position { timestamp, identity: hold }: Position) -> Self {
+        Self { after: timestamp, ..Self::alike(Tally::Ended { hold }.key(), 6) }
+    }
+
     /// The keys that share so many words with `key`. For those that use every word, `beyond` would leave out the last.
     fn alike(key: TallyKey, words: usize) -> Self {
         let (start, mut end) = (first(&key[..words]), first(&key[..words]));

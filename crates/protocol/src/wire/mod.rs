@@ -403,8 +403,8 @@ pub enum Query {
     },
     /// A strong read of all the group's wallets, which asks only for [`Answer::Newest`].
     Newest(Option<FrontRound>),
-    /// A lookup that is answered [`Answer::Reference`] if it finds an outcome.
-    Reference(Identity),
+    /// A lookup that is answered [`Answer::Line`] if it finds an outcome.
+    Line(Identity, WalletId),
     Slice(Slice),
 }
 
@@ -473,7 +473,7 @@ pub enum Answer {
     Newest,
     /// The group has lost this transfer, and another has posted a leg of it at this timestamp.
     HalfApplied(Timestamp),
-    Reference(Box<str>),
+    Line(Box<meridian_model::LineDetails>),
     /// For some of a slice's wallets, or all.
     Slice(Few<SliceRow>),
 }

@@ -167,7 +167,7 @@ impl Recipient {
             Query::Open { terms, wallets } => {
                 terms.check().is_ok() && holds_all(wallets, OPEN_WALLETS_MAX)
             }
-            Query::Lookup(identity) | Query::Reference(identity) => self.holds(identity.owner),
+            Query::Lookup(identity) | Query::Line(identity, _) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
             Query::Slice(Slice { how, wallets, places }) => {
                 matches!(how, ReadMode::Waiting | ReadMode::Strong(_))

@@ -5,6 +5,7 @@
 //! real runs use give a second opinion, from the replies alone. What must be seen as it happens
 //! (readings, P4, a second reply, and replication against each group's `log`) is checked by the world.
 
+mod details;
 mod feed;
 mod ledger;
 mod log;

@@ -132,6 +132,7 @@ pub fn check_timing(world: &World) -> Judgement {
             }
             (_, &Reply::Settled { timestamp, .. }) => (start, timestamp, wait),
             (_, Reply::Opened { timestamp, .. }) => (any, *timestamp, wait),
+            (_, Reply::Page(page)) if let Some(newest) = page.newest() => (any, newest, wait),
             (Request::Scan { at, .. }, Reply::Page(_))
             | (Request::Wallets { at, .. }, Reply::Wallets(_)) => (any, *at, wait),
             _ => return Ok(()),
@@ -178,6 +179,7 @@ pub fn check(world: &World, ledger: &Ledger) -> Judgement {
                     | Rows::Totals(_)
                     | Rows::Holds(_)
                     | Rows::Draws(_)
+                    | Rows::Remainder(_)
                     | Rows::Lost(_) => {
                         continue;
                     }
@@ -264,11 +266,22 @@ impl Judge<'_> {
                     decision.is_some_and(|it| (&it.transfer, it.outcome) == (&found.0, found.1));
                 require!(same, Durable, "the ledger has {decision:?}");
             }
-            (Request::Reference(identity), Reply::Reference(told)) => {
+            (Request::Line(identity, wallet), Reply::Line(told)) => {
                 let decision = self.ledger.decisions.get(identity);
                 let known = self.known.get(identity).is_some_and(|&known| known < call.start);
-                let same = decision.is_some_and(|it| it.transfer.reference == *told);
-                require!(same || told.is_empty() && !known, Durable, "the ledger has {decision:?}");
+                let same = told.as_ref().zip(decision).is_some_and(|(told, it)| {
+                    super::details::is_line_of(self.ledger, it, *wallet, told)
+                });
+                require!(same || told.is_none() && !known, Durable, "the ledger has {decision:?}");
+            }
+            (&Request::Scan { at, scan: Scan::Remainder { of }, .. }, Reply::Page(page)) => {
+                let Rows::Remainder(told) = &page.rows else {
+                    unreachable!("its front has checked that")
+                };
+                let until = told.as_ref().map_or(at, |it| it.newest);
+                let due = self.ledger.serial.remainders(of, (at, until), self.ledger);
+                let is_due = told.as_ref().map_or(due.is_empty(), |it| due.contains(&it.remainder));
+                require!(is_due, Whole, "the ledger had {due:?}");
             }
             (Request::Lookup(identity), Reply::Lookup(_))
             | (Request::Find(identity), Reply::Find { .. }) => {
@@ -570,6 +583,7 @@ impl Judge<'_> {
                 Rows::Postings(rows)
             }
             Scan::Draws { .. } | Scan::Lost { .. } => unreachable!("only a backup asks for these"),
+            Scan::Remainder { .. } => unreachable!("it has no one timestamp"),
             Scan::Feed { after } => {
                 let events = (self.ledger.events[group as usize].iter())
                     .filter(|it| it.position > after && it.position.timestamp <= at);

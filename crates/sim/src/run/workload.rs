@@ -95,7 +95,7 @@ impl Workload {
         }
         match plain {
             Request::Transfer(plain) if self.sent.len() > sent => self.operation(&plain, now),
-            Request::Lookup(identity) => Request::Find(identity),
+            Request::Lookup(identity) => self.lookup(identity, now),
             Request::Balances { wallets, .. } if !wallets.is_empty() => {
                 Request::Wallets { wallets, at: self.near(now) }
             }
@@ -104,6 +104,23 @@ impl Workload {
                 Request::Scan { group, at, scan: Scan::Holds { wallet, after }, limit }
             }
             other => other,
+        }
+    }
+
+    fn lookup(&mut self, identity: Identity, now: Timestamp) -> Request {
+        let dice = &mut self.operations.dice;
+        match (dice.below(4), recent(dice, &self.sent)) {
+            (0, Some(sent)) => {
+                let wallets = Vec::from_iter(sent.named_wallets());
+                Request::Line(sent.identity, dice.pick(&wallets))
+            }
+            (1, Some(sent)) => {
+                let of = sent.original().unwrap_or(sent.identity);
+                let (group, at) =
+                    (self.sharding.group_of(of.owner), now - dice.scaled(micros(10), secs(1)));
+                Request::Scan { group, at, scan: Scan::Remainder { of }, limit: 1 }
+            }
+            _ => Request::Find(identity),
         }
     }
 

@@ -177,6 +177,11 @@ impl Book {
                 );
                 runs.has_tallies().then_some(Missing::Tallies(range, limit as usize))
             }
+            Read::Page(Scan::Remainder { of }, ..) => {
+                read_original(runs, of, bookmarks, CacheOnly).err()?;
+                runs.note_interest();
+                Some(Missing::Draw { identity: of, original: of })
+            }
             Read::Page(scan @ Scan::Totals { from }, at, limit) if runs.has_tallies() => {
                 Some(Missing::Totals(
                     from..self.wallets.len().min(from.saturating_add(limit)),

@@ -439,7 +439,7 @@ impl<B: Book> Leader<'_, B> {
             Query::Lookup(identity) if self.marked_decision(*identity).is_some() => {
                 Ok((at, Answer::Again))
             }
-            Query::Lookup(identity) | Query::Reference(identity) => {
+            Query::Lookup(identity) | Query::Line(identity, _) => {
                 match self.leadership.coordinator.transfers.get(identity) {
                     None if self.leadership.coordinator.transfers.contains_key(identity) => {
                         Ok((at, Answer::Found(Found::Pending)))

@@ -40,7 +40,7 @@ pub fn window_for(lane: &Lane, request: &Request) -> GroupId {
             riskiest(lane, wallets.iter().map(|&wallet| sharding.group_of(wallet)))
         }
         Request::Open { wallets, .. } => wallets.first().map(|&it| sharding.group_of(it)),
-        Request::Lookup(identity) | Request::Find(identity) | Request::Reference(identity) => {
+        Request::Lookup(identity) | Request::Find(identity) | Request::Line(identity, _) => {
             Some(sharding.group_of(identity.owner))
         }
         // Followers serve the past.

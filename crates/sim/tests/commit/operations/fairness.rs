@@ -199,12 +199,16 @@ fn no_reference_of_a_wide_transfer_is_refused_or_put_off() {
     let payroll = Transfer { reference: "May".into(), ..bank.request(pay(&changes), None) };
     let identity = payroll.identity;
     bank.ask(Request::Transfer(payroll));
-    let calls = [(); 200].map(|()| bank.call(Request::Reference(identity)));
+    let calls = [(); 200].map(|()| bank.call(Request::Line(identity, identity.owner)));
     let lookup = bank.call(Request::Find(identity));
     bank.wait(ms(500));
     let reply = |call: CallId| bank.world.calls()[call].reply();
     assert!(matches!(reply(lookup), Some(Reply::Find { found: Found::Final(_), .. })));
-    assert!(calls.iter().all(|&it| reply(it) == Some(&Reply::Reference("May".into()))));
+    assert!(
+        calls
+            .iter()
+            .all(|&it| matches!(reply(it), Some(Reply::Line(Some(it))) if &*it.reference == "May"))
+    );
     bank.end();
 }
 

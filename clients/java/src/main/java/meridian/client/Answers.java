@@ -60,7 +60,33 @@ public final class Answers {
   /** What one hold still reserves of one wallet. */
   public record OpenHold(Operation.Identity hold, long amount, Instant expiry) {}
 
-  /** A row of a statement. Its reference is empty unless the call fetches references. */
+  /**
+   * What an operation was, as one of its wallets sees it.
+   *
+   * @param kind "transfer", "refund", "hold", "capture", "void" or "terms"
+   * @param counterparty the wallet with the largest leg on the other side
+   * @param original the hold that it settles, or the transfer that it refunds
+   */
+  public record LineDetails(
+      String kind,
+      Optional<Long> counterparty,
+      long heldChange,
+      Optional<Operation.Identity> original) {}
+
+  /**
+   * What has become of a hold, transfer or capture.
+   *
+   * @param holdState of a hold: "open", "captured", "voided" or "expired"
+   * @param captured what a hold's captures have paid, if it has one currency
+   * @param legs a hold's debits, or the legs of anything else
+   */
+  public record Remainder(
+      Optional<String> holdState, Optional<Long> captured, List<LegRemainder> legs) {}
+
+  /** How much of a leg can still be captured or refunded, and how much has been refunded. */
+  public record LegRemainder(long wallet, long left, long refunded) {}
+
+  /** A row of a statement. It has no reference or details unless the call fetches references. */
   public record Posting(
       Instant time,
       long owner,
@@ -68,7 +94,8 @@ public final class Answers {
       long change,
       long balanceAfter,
       String cursor,
-      String reference) {}
+      String reference,
+      Optional<LineDetails> details) {}
 
   public record WalletBalance(long wallet, String currency, long balance) {}
 

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -276,13 +277,30 @@ public final class Client implements AutoCloseable {
 
   /** What became of a transfer. */
   public CompletableFuture<Found> lookup(long owner, UUID id) {
+    return lookup(owner, id, false).thenApply(this::found);
+  }
+
+  private CompletableFuture<LookupReply> lookup(long owner, UUID id, boolean withRemainder) {
     var request =
         LookupRequest.newBuilder()
             .setOwner(owner)
             .setId(Transfer.encode(id))
             .setSeen(links.seen.get())
+            .setWithRemainder(withRemainder)
             .build();
-    return read(owner, LedgerGrpc.getLookupMethod(), request).thenApply(this::found);
+    return read(owner, LedgerGrpc.getLookupMethod(), request);
+  }
+
+  /** What is left of a hold, transfer or capture. It is empty unless one has been confirmed. */
+  public CompletableFuture<Optional<Answers.Remainder>> remainder(long owner, UUID id) {
+    return lookup(owner, id, true)
+        .thenApply(
+            reply -> {
+              links.observe(reply.getOutcome().getTimestamp());
+              return Optional.of(reply.getRemainder())
+                  .filter(it -> reply.hasRemainder())
+                  .map(OperationCodec::remainder);
+            });
   }
 
   private Found found(LookupReply reply) {
@@ -458,7 +476,8 @@ public final class Client implements AutoCloseable {
               line.getChange(),
               line.getBalanceAfter(),
               line.getCursor(),
-              line.getReference()));
+              line.getReference(),
+              OperationCodec.details(line)));
     }
     return new Part<>(
         part.getTimestamp(), rows, part.hasEnd() ? part.getEnd() : null, part.getStalled());

@@ -9,9 +9,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import meridian.client.Answers.Details;
+import meridian.client.Answers.LegRemainder;
+import meridian.client.Answers.LineDetails;
+import meridian.client.Answers.Remainder;
 import meridian.client.Operation.Identity;
 import meridian.client.Operation.Kind;
 import meridian.client.Operation.Status;
+import meridian.v1.LedgerOuterClass.StatementLine;
 import meridian.v1.Operations;
 import meridian.v1.Operations.WalletStatus;
 import meridian.v1.Types.DeclineReason;
@@ -96,7 +100,34 @@ final class OperationCodec {
         wire == DeclineReason.DECLINE_REASON_UNSPECIFIED
             ? DeclineReason.DECLINE_REASON_FUNDS
             : wire;
-    return known.name().replace("DECLINE_REASON_", "").replace('_', '-').toLowerCase(Locale.ROOT);
+    return spelled(known, "DECLINE_REASON_");
+  }
+
+  private static String spelled(Enum<?> wire, String prefix) {
+    return wire.name().replace(prefix, "").replace('_', '-').toLowerCase(Locale.ROOT);
+  }
+
+  static Remainder remainder(Operations.Remainder wire) {
+    return new Remainder(
+        Optional.of(spelled(wire.getHoldState(), "HOLD_STATE_"))
+            .filter(it -> wire.getHoldStateValue() != 0),
+        Optional.of(wire.getCaptured()).filter(it -> wire.hasCaptured()),
+        wire.getLegsList().stream()
+            .map(it -> new LegRemainder(it.getWallet(), it.getLeft(), it.getRefunded()))
+            .toList());
+  }
+
+  static Optional<LineDetails> details(StatementLine line) {
+    if (!line.hasDetails()) {
+      return Optional.empty();
+    }
+    var wire = line.getDetails();
+    return Optional.of(
+        new LineDetails(
+            spelled(wire.getKind(), "KIND_"),
+            Optional.of(wire.getCounterparty()).filter(it -> wire.hasCounterparty()),
+            wire.getHeldChange(),
+            Optional.of(identity(wire.getOriginal())).filter(it -> wire.hasOriginal())));
   }
 
   static Optional<Details> details(Operations.RecordedOperation wire) {
