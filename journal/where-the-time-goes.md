@@ -1,8 +1,75 @@
 # Where the time goes
 
+The main job is `peak` at 1,200,000/s on a billion wallets and 18 nodes of 8 cores, in three regions 60 ms apart. The merchant's region is cut off after 39 s, and returns 40 s later. The load lasts 153 s.
+[scale.md](../docs/scale.md#to-repeat-it) has the commands. `scripts/record.py` samples every machine and node, and `scripts/timing.py` makes the tables.
+
 ## The questions for several machines
 One host cannot hold a billion wallets three times, nor carry 1,200,000/s across regions. So 18 machines are asked:
 
 1. In the main job, what are the machines doing, and what do they and the requests wait for?
 2. Does the merchant's region come back under that load, and what does its return cost?
 3. At what rate does something give way, and what?
+
+## The first table, at `84d7a26e`
+**The job did not hold.** It confirmed 826,000/s, and missed 99M of 360M transfers and reads. The six histories were checked together, and no answer was wrong.
+This is one run, with six lanes and six groups on each node. The machines were shared VMs of Zen 4, whose network is a tunnel in user space. Other guests took 0 to 49% of a machine's cores, and 22% on average. [Earlier runs](nations-peak.md) lost half as much, and held this rate twice in three.
+
+The shares are of all the cores of the phase's machines, until 90% of them were done. *Sending* is the node's own thread for peers. The *network stack* is the tunnel and the kernel's threads.
+
+| phase | the limit, s | half, 90% and all done, s | computing | sending | network stack | disk | stolen | idle | lanes: running, waiting for a core |
+|---|---|---|---|---|---|---|---|---|---|
+| start | 0.5 | 5, 5, 5 | 1% | 1% | 5% | 0% | 11% | 81% | 0%, 0% |
+| opening the wallets | 1.7 | 47, 47, 47 | 19% | 3% | 11% | 3% | 22% | 43% | 23%, 9% |
+| load | 153.06 | 154.7, 155.4, 155.4 | 27% | 3% | 14% | 5% | 22% | 30% | 34%, 24% |
+| failover | 0.25 | all between 0.6 and 2.0 | 34% | 3% | 16% | 3% | 19% | 25% | 39%, 24% |
+| catching up | 1.3 | 35, 60, 60 | 20% | 3% | 12% | 7% | 26% | 31% | 26%, 19% |
+
+| | the limit | before the cut | failover, 5 s | region away | catching up |
+|---|---|---|---|---|---|
+| decided/s | about 40M | 1,025,000 | 450,000 | 848,000 | 827,000 |
+| missed/s, with reads | 0 | 362,000 | 1,412,000 | 746,000 | 769,000 |
+| a typical second's median, ms | 62 | 202 | missed | 285 | 286 |
+| its p99 of those answered, ms | 62 | 517 | 9,765 | 1,729 | 606 |
+| mean time in the node, ms | 62 | 174 | 211 | 205 | 204 |
+| of that, until it has a timestamp | 0 | 24 | 26 | 27 | 29 |
+| of that, one sync; commit-wait | 0.2; 0 | 1.5; 0 | 1.4; 0 | 1.6; 0 | 1.5; 0 |
+| CPU for a transfer and its read, µs | 2.1 | 54 | 89 | 47 | 60 |
+| its frames; its writes to peers | 0.085; 0.085 | 1.31; 0.14 | 1.48; 0.17 | 0.92; 0.09 | 1.14; 0.13 |
+| its bytes to peers; to disks | 136; 410 | 460; 713 | 466; 575 | 311; 690 | 510; 1,257 |
+| handovers | | 17 | 0 | 4 | 49 |
+| groups that a node leads at the end | 6, or 9 | 1 to 11 | 0 to 13 | 0 to 15 | 0 to 12 |
+
+Over the whole run the median transfer took 259 ms, and the slowest 1% were missed. Of those answered, the median took 211 ms and the p99 2.4 s.
+
+**How the limits were counted.**
+- *The load* is offered on a schedule, so it cannot end before one round trip after its last request. What the hardware limits is the rate.
+  A [prototype](sections.md) with the same protocol takes 2.1 µs for a transfer and its read, so 144 cores would carry 68M/s. It writes 410 bytes, and the slowest disk took 0.87 GB/s from `dd`, so 18 such disks carry about 40M/s. We did not measure the tunnel's limit.
+- *A request* needs one round trip to another region, a hop to the node and a sync.
+- *Frames:* 18 nodes send four to each of 17 peers in a round of 12 ms.
+- *The start* is a handshake and an election, or eight round trips. *The failover* is a missed heartbeat's worth of silence, a vote and a commit, or four.
+- *Opening* writes 9 bytes for each of a node's 167M wallets, to the slowest disk. *Catching up* does the same with the 164 bytes of log for each of the 7M transfers that a node has missed.
+
+**Where a request's time goes.** Before the cut it took 174 ms in the node. Of those, 24 passed before it had a timestamp, 60 were the round trip and under 2 a sync. The other 90 were spent in queues and rounds on its way. At 500,000/s, on the same machines, the 174 were 126 and the 90 were 42.
+
+**Why the last were last.**
+- *Start and failover:* all waited for the same elections. The recorder's own question took 1.4 s during the failover, so it cannot tell them apart.
+- *Opening:* one client opens the wallets in order, over all groups at once. So all nodes end together, at the pace of the slowest, with 43% of the cores idle.
+- *Load:* a transfer needs two or three groups and a read two, so the slowest machines set everyone's pace. Five machines lost 35 to 49% of their cores, while four others lost under 8% and had three cores idle.
+- *Catching up:* the last was the slowest machine, with 55% stolen against a median of 24%. The others took 28 to 38 s.
+
+**What gives way.** 1,200,000/s was itself past the limit here, so the second run went down, to 500,000/s. (It was meant to be 600,000, but one generator of six was still reading the used ledger.) The nodes kept up through the cut and the return, and the region was whole after 20 s. That run's own reports were not fetched, so its misses are unknown.
+
+1. **The cost follows the frames.** 108 fronts talk to 108 groups, so a message has one or two rows. At 500,000/s a transfer costs 2.1 frames and 78 µs, so half the load takes three quarters of the CPU.
+2. **The fast path is often left.** Across regions 44% of reads move up and 28% are unpacked, as are 23% of calls.
+3. **A slow machine's groups can only go to its two partners.** One node came to lead 18 groups while others led none.
+4. **A change of leaders is a cliff.** After 24 elections in the 115th second there were 2.6M resends, every row was unpacked, and the rate halved for 5 s.
+5. **Disks are no limit.** They were written at under 5% of their speed.
+
+## On one machine
+Three nodes in one region, at the same commit, in single runs:
+
+| `peak` | CPU for a transfer and its read |
+|---|---|
+| 600,000/s on 40M wallets, with 4 lanes and 12 groups | 20.4 µs: lanes 12.6, API 3.5, checkpoints 1.9, peers 1.5, log 0.8. 19% is in the kernel. The median is 11.5 ms, and the p99 27. |
+| 250,000/s on 10M wallets, with 1 lane and 3 groups | 9.7 µs: lane and peers 6.1, API 1.5, checkpoints 1.1, log 0.7 |
+| The prototype, at 600,000/s on 40M wallets | 2.1 µs: lane 1.44, history 0.37, log 0.16, merges 0.15 |

@@ -209,24 +209,6 @@ def print_trouble(folder: Path, seconds: int) -> None:
         before = nodes
 
 
-def steal(args: argparse.Namespace) -> None:
-    """Prints the cores that this host used, and those that its hypervisor gave to other guests."""
-
-    def ticks() -> tuple[int, int]:
-        fields = Path("/proc/stat").read_text().split()[1:9]
-        user, nice, system, _idle, _iowait, irq, softirq, stolen = map(int, fields)
-        return user + nice + system + irq + softirq, stolen
-
-    readings = [ticks()]
-    for _ in range(args.seconds):
-        time.sleep(1)
-        readings.append(ticks())
-    for name, series in zip(["used", "stolen"], zip(*readings, strict=False), strict=False):
-        cores = [(b - a) / os.sysconf("SC_CLK_TCK") for a, b in zip(series, series[1:], strict=False)]
-        print(f"{name} {statistics.mean(cores):.2f} cores, at most {max(cores):.2f}.", end=" ")
-    print()
-
-
 def report(args: argparse.Namespace) -> None:
     """Prints a run's figures. First copy here every generator's part*.json and part*.check."""
     parts, checks = (sorted(args.dir.glob(f"part*.{it}")) for it in ["json", "check"])
@@ -261,7 +243,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     steps = parser.add_subparsers(required=True)
     of = {}
-    for step in [local, cold_start, init, serve, load, watch, steal, check, report]:
+    for step in [local, cold_start, init, serve, load, watch, check, report]:
         of[step] = steps.add_parser(step.__name__.replace("_", "-"), help=step.__doc__, description=step.__doc__)
         of[step].set_defaults(step=step)
     for step in [init, serve, load, watch, check, report]:
@@ -273,7 +255,7 @@ def main() -> None:
         of[step].add_argument("--wallets", type=int, default=40_000_000)
         of[step].add_argument("--rate", type=int, default=600_000, help="over all parts")
         of[step].add_argument("--warmup", type=int, default=3)
-    for step in [local, load, watch, steal]:
+    for step in [local, load, watch]:
         of[step].add_argument("--seconds", type=int, default=30)
     of[local].add_argument("--nodes", type=int, default=9)
     of[local].add_argument("--watch", action="store_true", help="also print what `watch` does")
