@@ -6,7 +6,8 @@
  * What must hold: the covers of any two regions overlap.
  *
  * One master stands for each region, and its reports are fresh. With DEAF, a region need not hear of a step as it
- * takes it unawares. Left out: drift, which `cover.pml` has.
+ * takes it unawares. Left out: drift, which `cover.pml` has, and how blind a flight of steps leaves
+ * a master, which `stairs.pml` has.
  */
 #ifndef N
 #define N 3
