@@ -27,6 +27,32 @@ Reading the code for this found one more misorder, which no seed could draw. A r
 | Take a step to have arrived after an hour | That is the old assumption with a longer time. |
 | Take it to have arrived once the blind region books an equal step | It may have missed the first of two equal steps, and be the first to see the second. |
 
+## Small steps
+
+A master at first did not wait for a step of up to 1 ms, or of up to 3.7 ms if the two regions' margins held it at that moment. We took that to misorder only when many such steps added up. Scripted runs with counters at the edge of their drift showed more:
+
+| the run | misordered by |
+|---|---|
+| One step of under 1 ms, with sources 10 µs wide, whose margins add up to 0.62 ms | 98 µs |
+| One step of 3 ms, with sources 1.7 ms wide that then get narrower, and their margins with them | 267 µs |
+| Several steps of 3 ms | 21 µs when first seen, and more with each step |
+
+A step is now waited for unless it is at most 0.5 ms, which the narrowest margins hold. So a step between that and 3.7 ms can stay in doubt, as larger ones do.
+
+| option | why not |
+|---|---|
+| Keep 1 ms, and widen the least margin to hold it | Every healthy commit across regions would wait 0.8 ms longer. |
+| Add up what was not waited for, and hold the sum in the cover | Small steps that reach all regions on time would widen it for good, until payments stop. |
+| Add up only the difference between the regions' bookings | The sums need a common origin across reboots, and miss steps that were undone. |
+
+None of these three was built. What is left is a series of steps of up to 0.5 ms each. Let A see one of 0.4 ms every 10 s. In one run B's sources take them too, within their width, and B takes that for 40 ppm of drift. In the other they do not, and B's counters drift.
+The masters see the same until the sum reaches half the round trip between them. Order in the second run would cost the first a cover of as much, and so its reads of under 10 ms. Where B's sources are narrower than the steps the runs do differ, and the masters make no use of that.
+
+## Liars in turn
+
+Two strong quorums share an honest master only if the same masters lied to both. With 3f+1 masters, a node that heard none went by its last agreement for 10 s with no wider cover. A scripted run misordered by 6.9 ms, when one liar healed and another began 1.2 s later.
+Such a node now adds 40 ms at each end after 1.1 s, as it does with fewer masters. Release 0.4.0 always ordered by its cover, and so did not need those 1.1 s. It too kept a reading for its whole holdover.
+
 ## The price
 
 Region A sees a step of 8 ms while B is without its sources for 45 s. In one run B's sources have stepped too, and its counters ran fast. In the other they step next week. Every master sees the same in both, as the paths between regions can make up the difference.
@@ -52,7 +78,7 @@ Release 0.4.0 survived none of these runs. It promised order only for steps with
 | 37887, 38929 | Four of seven sources disagreed with three. The four kept their time for a restart, and the three chose another, so neither had five. | A master keeps its source's time only while no more than `liars` contradict it. |
 | 23834 | Two masters followed their own clocks and two a far region, and a quorum was three. The first draft of the lags brought this out. | A clock is preferred to a far region only if a quorum will follow it. |
 | 252, of the ledger's seeds | A master kept one range of lags for each sign. Steps of +6, −12 and +6 s made those reach down to 1 ms, so any blindness widened the covers, and nodes stopped. | It keeps up to six separate ranges. |
-| 3492 and 3388, of the ledger's | Five stairs of 14 or 10 ms were put back. Each step added a source's width to the doubt of the offset, which reached 73 and 62 ms. So every master took itself for blind to the whole flight, and covered it both ways. | The errors of the samples between steps cancel. The doubt of a flight is at most three widths, plus the drift and what the source moved unbooked. |
+| 3492 and 3388, of the ledger's | Five stairs of 14 or 10 ms were put back. Each step added a source's width to the doubt of the offset, which reached 73 and 62 ms. So every master took itself for blind to the whole flight, and covered it both ways. | The errors of the samples between steps cancel. The doubt of a flight is at most three widths, plus the drift and what the source moved unbooked. [`stairs.pml`](../models/stairs.pml) checks that. |
 
 ## Stops that are the price
 
@@ -63,7 +89,9 @@ Two of the ledger's seeds still stop, in the way that the known issues list.
 | 476 | Stairs of 13.5 ms did hide, in sources 15.4 ms wide, and were put back in one step of 67 ms. With all sources equal again, one region's offset was −41 ms and the others' −14 ms. Blindness was 46 to 73 ms, with or without the rule above. |
 | 3388 | With that rule it outlasts its stairs, but keeps their lags of up to 48 ms, as they were put back. A region then loses power and sets its clocks from afar. It is blind by 53 ms: the distance, and the 41 ms of the blindest master that it follows. Its cover is then 110.1 ms. |
 
-We have not proved those figures the least that order allows, and a finer account of blindness might save 3388.
+Seed 316 ends by itself. Stairs that were put back had left its covers about 80 ms wide. When a region's masters rebooted, its nodes added 80 ms after 1.1 s, and so refused at once where they would have served for some seconds. The masters were back after the usual 13.5 s.
+
+We have not proved those figures the least that order allows. A master could take the blindness of the best honest master that it follows, which was about 30 ms in 3388. And far samples bound how far the regions are really apart, so a cover need not be much wider than a round trip while they are heard. Neither is built or modelled.
 The simulated operator now does what the runbook says. If the cluster has not come to rest 45 s after the last fault, and all sources agree with no step to come, it settles once the masters that say that they await a step.
 The limit of 90 s stands. The path is counted as "masters settled by the operator". Seed 3492 needs no operator.
 A second reader found that this alone would hide any new stop of the kind. So the test of the seeds fails if any seed but these two needs the operator.

@@ -11,7 +11,6 @@ None of these has been tried.
 - `restore --name` passes over a `.end` note that appears after `init --from`.
 
 ## Could stop or slow something
-- In seed 316 a region refuses for 11 s after its masters reboot beside a step of 96 ms. It was not traced further.
 - 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.
 - In one of 288 seeds in which a node kept losing archived objects amid other faults, a refund never ended. It was not traced.
 - `status` can call a node whole for a minute after [it has lost the archive's store](bugs/leader-without-the-store.md).
@@ -46,7 +45,7 @@ None of these has been tried.
 ## Checks that are missing or weak
 - `restart.pml` finds no fault with `FORGETS_RESTARTS` among five trusted masters, at the size that it can explore. So that rule rests on [argument](trusted-masters.md) alone.
 - In the test of a few starved payers, seed 9 serves 59% of the merchant's reads, and the listed bug does not explain it.
-- The cap on the doubt of many steps is [not in `late.pml`](late-steps.md). The known bug of a kill under a heavy load is satisfied by a pause too, so it may never come to its kill.
+- The known bug of a kill under a heavy load is satisfied by a pause too, so it may never come to its kill.
 - One audit of the upgrade, on a busy machine, found 0.4.0's time 22 to 27 ms behind the recorder's until the upgrade. Its references probably took their first time under load, but that is not proved.
 - The simulator's books are mostly too small to have parts, so few seeds crash or rot beside them.
 - No master has followed a real PTP device.

@@ -55,8 +55,6 @@ pub(crate) struct Report {
     /// How far its offset may be from that of another whose source has taken the same steps. `None` without a source.
     pub blindness: Option<Span>,
     pub lags: Lags,
-    /// What its cover always adds for the other regions.
-    pub far_margin: Span,
     /// How far below and above its own offset those of other masters may be.
     pub spread: (Span, Span),
     /// Its interval if it is live, and otherwise the one that it proposes.

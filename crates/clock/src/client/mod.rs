@@ -329,7 +329,8 @@ impl Client {
             }
             (interval, expires) = (reading.interval, expires.min(last.expires));
         }
-        let fresh = if self.needs_covers() { self.options.window() + FRESH } else { Span::MAX };
+        // Even strong quorums share no honest master once others have had time to turn liar.
+        let fresh = self.options.window() + FRESH;
         if self.options.has_far_regions && self.needs_covers() && is_narrow(interval) {
             // The masters' covers allow for drift already. To allow for ours too would add 1.4 ms.
             self.recent.add_with(Drift::NONE, interval, now);

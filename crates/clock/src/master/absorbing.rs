@@ -20,10 +20,11 @@ pub const ABSORB_PPM: i64 = 100;
 const LEAD_MAX: Span = Span::from_micros(300);
 /// Offsets that differ by no more than this and their masters' blindness may be of the same steps.
 const ALIKE: Span = LEAD_MAX.ppm(2_000_000);
-pub(super) const FAR_MARGIN_MAX: Span = Span::from_millis(2);
+const FAR_MARGIN_MAX: Span = Span::from_millis(2);
 
 impl Master {
-    /// What its cover always adds. A step that two such margins hold need not be waited for.
+    /// What its cover always adds. Any two such margins hold a step that is too small to count as a lag,
+    /// and the error in measuring it.
     pub(super) fn far_margin(&self, now: Monotonic) -> Span {
         let has_far = self.links.iter().any(|it| it.peer.region != self.region());
         let width = self.source.width(now).unwrap_or(FAR_MARGIN_MAX);
@@ -44,11 +45,11 @@ impl Master {
         };
         let is_alike =
             |it: &Report| apart(it).is_some_and(|it| it.0 <= Span::ZERO && Span::ZERO <= it.1);
-        let (lags, margin) = (self.source.lags, self.far_margin(now));
+        let lags = self.source.lags;
         let has_our_steps = |it: &Report| {
             let may_have =
                 |lag| lags.is_undone || apart(it).and_then(|it| common(it, lag)).is_some();
-            is_alike(it) && !lags.beyond(margin + it.far_margin - LEAD_MAX).any(may_have)
+            is_alike(it) && !lags.ranges().any(may_have)
         };
         if regions[1..].iter().all(|it| it.count(has_our_steps) >= it.quorums.time)
             || self.planted.is(Mistake::TrustsTheBlind)

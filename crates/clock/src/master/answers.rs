@@ -139,7 +139,6 @@ impl Master {
             restarted: self.durable.1,
             blindness: self.source.blindness(now),
             lags: self.source.lags,
-            far_margin: self.far_margin(now),
             spread: self.source.spread(),
             time: live.map(|it| self.interval(it, now)).or(proposed),
             witness,

@@ -3,11 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::Span;
 
-use super::absorbing::FAR_MARGIN_MAX;
-use super::source::SLIP_MAX;
-
-/// No two regions' margins hold a larger step.
-const HELD_MAX: Span = FAR_MARGIN_MAX.ppm(2_000_000);
+/// The margins of any two regions hold a step up to this, however narrow their sources are or become.
+const HELD_MAX: Span = Span::from_micros(500);
+/// Steps that add up to no more than this may have undone each other.
+const UNDONE_MAX: Span = Span::from_millis(4);
 
 /// A few steps are told apart. The lags of more are joined, which can only widen a cover.
 const RANGES_MAX: usize = 6;
@@ -28,9 +27,9 @@ impl Lags {
     pub fn after(self, step: Span) -> Self {
         let undoes = |lag: Range| {
             (lag.0 < Span::ZERO) != (step < Span::ZERO)
-                && common(shifted(lag, step), around(Span::ZERO, HELD_MAX)).is_some()
+                && common(shifted(lag, step), around(Span::ZERO, UNDONE_MAX)).is_some()
         };
-        let is_undone = self.ranges().any(undoes) || self.is_undone && step.abs() <= HELD_MAX * 2;
+        let is_undone = self.ranges().any(undoes) || self.is_undone && step.abs() <= UNDONE_MAX * 2;
         let earlier = self.ranges.into_iter().flatten().chain([(Span::ZERO, Span::ZERO)]);
         earlier.map(|it| shifted(it, step)).fold(Self { is_undone, ..Self::default() }, Self::with)
     }
@@ -40,15 +39,11 @@ impl Lags {
         other.ranges.into_iter().flatten().fold(Self { is_undone, ..self }, Self::with)
     }
 
-    /// Those that count, and are larger than `least`, either way.
-    pub fn beyond(self, least: Span) -> impl Iterator<Item = Range> {
-        let [below, _, above] = sides(least.max(SLIP_MAX));
-        let kept = self.ranges.into_iter().flatten();
-        kept.flat_map(move |it| [common(it, below), common(it, above)]).flatten()
-    }
-
+    /// Those that count.
     pub fn ranges(self) -> impl Iterator<Item = Range> {
-        self.beyond(SLIP_MAX)
+        let above = (HELD_MAX + Span::NANOSECOND, Span::MAX);
+        let kept = self.ranges.into_iter().flatten();
+        kept.flat_map(move |it| [common(it, negated(above)), common(it, above)]).flatten()
     }
 
     pub fn is_empty(self) -> bool {
@@ -67,11 +62,6 @@ impl Lags {
         }
         Self { ranges: std::array::from_fn(|at| all.get(at).copied()), ..self }
     }
-}
-
-fn sides(size: Span) -> [Range; 3] {
-    let above = (size + Span::NANOSECOND, Span::MAX);
-    [negated(above), around(Span::ZERO, size), above]
 }
 
 pub(super) fn around(middle: Span, reach: Span) -> Range {
@@ -100,8 +90,8 @@ fn small_steps_add_up_and_a_step_that_is_undone_still_counts() {
         let lags = steps.iter().fold(Lags::default(), |it, &by| it.after(Span::from_micros(by)));
         Vec::from_iter(lags.ranges().map(|it| (it.0.as_nanos() / 1_000, it.1.as_nanos() / 1_000)))
     };
-    assert_eq!(after(&[900]), []);
-    assert_eq!(after(&[900, 900, 900]), [(1_800, 1_800), (2_700, 2_700)]);
+    assert_eq!(after(&[400]), []);
+    assert_eq!(after(&[400, 400, 400]), [(800, 800), (1_200, 1_200)]);
     assert_eq!(after(&[5_000, -5_000]), [(-5_000, -5_000)]);
     let [up, down, far] = [5, -5, 1_000].map(Span::from_millis);
     let undone = Lags::default().after(up).after(down);
@@ -124,8 +114,8 @@ fn large_steps_leave_no_small_lag_and_many_steps_lose_none() {
 
 /// No far offset can rule such a lag out, so it would keep the step beside it waiting for good.
 #[test]
-fn a_slip_counts_for_nothing_however_narrow_the_margins() {
-    let [step, slip, margins] = [5_000, 700, 500].map(Span::from_micros);
+fn a_step_that_the_margins_hold_counts_for_nothing() {
+    let [step, slip] = [5_000, 400].map(Span::from_micros);
     let lags = Lags::default().after(step).after(slip);
-    assert_eq!(Vec::from_iter(lags.beyond(margins)), [(step + slip, step + slip)]);
+    assert_eq!(Vec::from_iter(lags.ranges()), [(step + slip, step + slip)]);
 }

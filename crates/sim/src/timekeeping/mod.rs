@@ -7,6 +7,8 @@
 
 pub mod masters;
 #[cfg(test)]
+mod small_steps;
+#[cfg(test)]
 mod stories;
 mod troubles;
 

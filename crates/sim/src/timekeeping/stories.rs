@@ -6,7 +6,7 @@ use meridian_clock::planted::Mistake;
 use super::*;
 use crate::Safeguard;
 
-type Ending = Result<(), Violation>;
+pub(super) type Ending = Result<(), Violation>;
 
 fn without(mistake: Option<Mistake>) -> Options {
     Options { without: mistake.map(Safeguard::Clock), trace: 0 }
@@ -69,11 +69,15 @@ fn seeds_catch_each_planted_mistake() {
 }
 
 /// Five masters a region, two of which may lie, after two seconds of service.
-fn begin(regions: usize, has_sources: bool, mistake: Option<Mistake>) -> Result<Run, Violation> {
+pub(super) fn begin(
+    regions: usize,
+    has_sources: bool,
+    mistake: Option<Mistake>,
+) -> Result<Run, Violation> {
     begin_with(5, regions, has_sources, mistake)
 }
 
-fn begin_with(
+pub(super) fn begin_with(
     masters: usize,
     regions: usize,
     has_sources: bool,
@@ -83,7 +87,7 @@ fn begin_with(
         regions,
         masters,
         spares: 0,
-        liars: masters / 2,
+        liars: (masters - 1) / 2,
         trusts_disks: false,
         source_width: has_sources.then_some(micros(50)),
         source_poll: millis(490),
@@ -98,7 +102,7 @@ fn begin_with(
 }
 
 impl Run {
-    fn step_sources(&mut self, hosts: std::ops::Range<usize>, by: Span) {
+    pub(super) fn step_sources(&mut self, hosts: std::ops::Range<usize>, by: Span) {
         let now = self.now();
         self.masters.hosts[hosts].iter_mut().for_each(|it| it.source.steps.push((now, by)));
     }
@@ -115,7 +119,7 @@ impl Run {
         self.masters.hosts[hosts].iter_mut().for_each(|it| it.source.lost_until = returns);
     }
 
-    fn cut_off(&mut self, hosts: std::ops::Range<usize>, length: Span) {
+    pub(super) fn cut_off(&mut self, hosts: std::ops::Range<usize>, length: Span) {
         let others = (0..self.masters.hosts.len()).filter(|it| !hosts.contains(it));
         for (a, b) in others.flat_map(|a| hosts.clone().flat_map(move |b| [(a, b), (b, a)])) {
             self.masters.cuts.insert((a, b), self.now() + length);
@@ -130,7 +134,7 @@ impl Run {
         self.read(0).expect("it serves").offset
     }
 
-    fn widest_cover(&self) -> Span {
+    pub(super) fn widest_cover(&self) -> Span {
         (0..self.nodes.len())
             .map(|it| self.read(it).expect("it serves").cover.width())
             .max()

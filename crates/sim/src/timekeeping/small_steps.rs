@@ -1,0 +1,94 @@
+//! Steps of a few milliseconds or less, which one region sees and another gets late or cannot see.
+
+use super::stories::{Ending, begin, begin_with};
+use super::*;
+
+/// Two regions whose covers reach as little as they can toward each other, should region 0 get ahead.
+fn at_the_edge(widths: [Span; 2]) -> Result<Run, Violation> {
+    let mut run = begin(2, true, None)?;
+    let raw = run.masters.raw();
+    let drift = |region| DRIFT_PPM_MAX * if region == 0 { 1_000 } else { -1_000 };
+    run.masters.hosts.iter_mut().for_each(|it| it.oscillator.set_drift(raw, drift(it.region)));
+    run.nodes.iter_mut().for_each(|it| it.oscillator.set_drift(raw, drift(it.region)));
+    run.set_widths(widths);
+    run.run_for(secs(30))?;
+    Ok(run)
+}
+
+impl Run {
+    fn set_widths(&mut self, widths: [Span; 2]) {
+        let reaches = [(Span::ZERO, widths[0]), (widths[1], Span::ZERO)];
+        self.masters.hosts.iter_mut().for_each(|it| it.source.reach = reaches[it.region]);
+    }
+}
+
+#[test]
+fn one_step_of_any_size_keeps_order_however_late() -> Ending {
+    for by in (300..1_500).step_by(50) {
+        let mut run = at_the_edge([micros(10); 2])?;
+        run.step_sources(0..5, micros(by));
+        run.run_for(secs(40))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_small_step_keeps_order_when_the_sources_then_get_narrower() -> Ending {
+    let mut run = at_the_edge([micros(1_700); 2])?;
+    run.step_sources(0..5, millis(3));
+    run.run_for(secs(40))?;
+    run.set_widths([micros(10); 2]);
+    run.run_for(secs(40))
+}
+
+#[test]
+fn many_steps_of_a_few_milliseconds_keep_order_however_late() -> Ending {
+    let mut run = at_the_edge([micros(1_700); 2])?;
+    for _ in 0..5 {
+        run.step_sources(0..5, millis(3));
+        run.run_for(secs(40))?;
+    }
+    Ok(())
+}
+
+/// It looks like a run in which all sources step, and region 1 takes that for drift.
+#[test]
+#[should_panic(expected = "said had passed")]
+fn known_bug_many_steps_of_under_half_a_millisecond_add_up() {
+    let mut run = at_the_edge([micros(10), millis(1)]).unwrap();
+    for _ in 0..10 {
+        run.step_sources(0..5, micros(400));
+        run.run_for(secs(10)).unwrap();
+    }
+}
+
+#[test]
+fn many_such_steps_cost_nothing_if_they_reach_every_region() -> Ending {
+    let mut run = at_the_edge([micros(10), millis(1)])?;
+    for _ in 0..40 {
+        run.step_sources(0..10, micros(400));
+        run.run_for(secs(10))?;
+        assert!(run.widest_cover() < millis(10), "{}", run.widest_cover());
+    }
+    Ok(())
+}
+
+/// Any two quorums of four masters share two. Here one of those lied to node 0, and the other lies now.
+#[test]
+fn a_node_that_hears_no_master_keeps_order_when_another_master_turns_liar() -> Ending {
+    let mut run = begin_with(4, 1, true, None)?;
+    run.masters.hosts[..2].iter_mut().for_each(|it| it.source.reach = (Span::ZERO, millis(16)));
+    run.run_for(secs(100))?;
+    run.step_sources(0..2, millis(8));
+    run.masters.hosts[3].is_mirror = true;
+    run.cut_off(0..2, secs(5));
+    run.run_for(millis(1_500))?;
+    let returns = run.now() + secs(9);
+    run.nodes[0].cut_until.fill(returns);
+    run.masters.hosts[3].is_mirror = false;
+    run.run_for(millis(1_200))?;
+    run.masters.hosts[0].is_mirror = true;
+    run.run_for(secs(2))?;
+    run.step_sources(2..4, millis(8));
+    run.run_for(secs(10))
+}
