@@ -48,8 +48,16 @@ On real processes, one run went through all of it under `peak` at 500 a second, 
 | 6 replicas to 3 | 9 s |
 
 Then a region was lost. With `heal_after_s = 30` it was healed in 40 s, one more node was lost, and payments went on. Nothing was missed and no answer was wrong.
-The longest wait was 2.8 s, and 1.7 s in a second run, so **the aim of 1 s was missed.** Both were of a development build, with up to 24 processes on 3 cores of a machine whose load was about 150 and 80.
-In the second, the p99 passed 1 s only during the drain and as it ended. Whether that is the machine or the drain has not been found out.
+The longest wait was 2.8 s, and 1.7 s in a second run, against an aim of 1 s. Both were of a development build, with up to 24 processes on 3 cores of a machine whose load was about 150 and 80.
+
+The six steps were run twice more with a release build, 12 groups and one lane a node, on cores that were shared with builds. Each step had its kill, and the lost region was left out. Nothing was missed and no answer was wrong.
+
+| the machine's load | longest wait | p99 | longest outside the drain |
+|---|---|---|---|
+| 30 to 40 | 838 ms | 151 ms | 376 ms |
+| 47 to 117 | 953 ms | 233 ms | 438 ms |
+
+The longest came in both runs as a node of the leaders' region was killed during the drain, for which 1 s is promised across regions. So the first two runs were probably short of CPU. They were not repeated, and there is little room below 1 s.
 
 ## What is left
 - A machine that is put back to before the announcement tells the time by the old rule until a peer gives it the file.
