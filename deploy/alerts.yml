@@ -277,6 +277,13 @@ groups:
           summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second."
           action: "If it is overloaded, run `meridian rebalance` or `meridian add-node`."
 
+      - alert: MeridianCertificateExpiring
+        expr: meridian_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }}, or its authority, expires within a week."
+          action: "Replace it. See 'Certificates' in docs/credentials.md."
+
       - alert: MeridianTokenExpiring
         expr: min by (name) (meridian_token_expiry_timestamp_seconds) - time() < 7 * 86400
         labels: { severity: ticket }

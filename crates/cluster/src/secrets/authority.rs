@@ -3,6 +3,7 @@
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::CertificateDer;
+use x509_parser::parse_x509_certificate;
 
 use super::tls::{generate_key, is_issued_by};
 use super::{Secrets, hash_of, random_hex};
@@ -79,5 +80,38 @@ impl Secrets {
             (self.certificates("ca.pem")?, self.certificates(&format!("{node}.crt"))?);
         let issuer = all.iter().find(|it| is_issued_by(&chain, it)).map(fingerprint);
         Ok(Trust { authorities: all.iter().map(fingerprint).collect(), issuer })
+    }
+
+    /// When the first of a node's chain and its authority expires, in seconds since 1970.
+    pub(super) fn expiry(&self, chain: &[CertificateDer]) -> Result<Option<i64>> {
+        let issuer = self.certificates("ca.pem")?.into_iter().find(|it| is_issued_by(chain, it));
+        let parsed = chain.iter().chain(&issuer).flat_map(|it| parse_x509_certificate(it));
+        Ok(parsed.map(|it| it.1.validity().not_after.timestamp()).min())
+    }
+}
+
+#[test]
+fn keys_expire_with_the_first_of_the_certificate_and_its_authority() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = crate::LocalLayout::default().found(folder.path(), 1);
+    cluster.create().unwrap();
+    let secrets = cluster.secrets().unwrap();
+    let expires = || secrets.node_keys(&cluster.nodes[0]).unwrap().expires.unwrap();
+    let (in_2100, in_2200) = (4_102_444_800, 7_258_118_400);
+    assert!(expires() > in_2200);
+
+    for (own, authority) in [(2100, 2200), (2200, 2100)] {
+        let until = |year| {
+            let mut params = CertificateParams::new(["node-0.meridian".to_owned()]).unwrap();
+            params.not_after = rcgen::date_time_ymd(year, 1, 1);
+            params
+        };
+        let (mut params, key) = (until(authority), generate_key().unwrap());
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        secrets.write("ca.pem", &params.self_signed(&key).unwrap().pem()).unwrap();
+        let (issuer, key) = (Issuer::new(params, key), generate_key().unwrap());
+        secrets.write("node0.crt", &until(own).signed_by(&key, &issuer).unwrap().pem()).unwrap();
+        secrets.write("node0.key", &key.serialize_pem()).unwrap();
+        assert_eq!(expires(), in_2100);
     }
 }

@@ -37,6 +37,8 @@ pub struct NodeKeys {
     /// It asks for no certificate, or browsers would ask their users for one.
     pub http: Arc<ServerConfig>,
     pub trust: Trust,
+    /// When its certificate or the authority of that expires, in seconds since 1970.
+    pub expires: Option<i64>,
     pub signer: Signer,
     pub verifier: Verifier,
 }
@@ -212,6 +214,7 @@ impl Secrets {
             http: serving(WebPkiClientVerifier::no_client_auth(), &[b"http/1.1"])?,
             peer: self.peer_tls(name)?,
             trust: self.trust(name)?,
+            expires: self.expiry(&chain)?,
             signer: self.node_signer(name)?,
             verifier: self.verifier()?,
         })

@@ -291,6 +291,10 @@ fn callers(page: &mut Page, node: &Node) {
     for (name, expires) in node.access.expiries() {
         page.sample(&format!("{{name=\"{name}\"}}"), expires);
     }
+    if let Some(expires) = node.keys().and_then(|it| it.expires) {
+        let help = "When the node's certificate, or the authority that signed it, will expire.";
+        page.gauge("certificate_expiry_timestamp_seconds", help, expires);
+    }
 }
 
 #[derive(Default)]
