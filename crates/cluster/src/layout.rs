@@ -49,12 +49,13 @@ impl Default for LocalLayout {
 }
 
 const GROUPS_PER_NODE: u16 = 6;
+const LANES_USUAL: u16 = 3;
 const MANY_GROUPS_PER_NODE: usize = 64;
 
 /// Few enough groups that each one's batches are large, and enough to share out evenly over the
 /// lanes and to move in small pieces when the cluster grows.
 pub fn default_groups(shards: u32, nodes: u32, lanes: u16, regions: u32) -> u32 {
-    let each = GROUPS_PER_NODE - GROUPS_PER_NODE % lanes.clamp(1, GROUPS_PER_NODE);
+    let each = if lanes < LANES_USUAL { GROUPS_PER_NODE } else { lanes.min(GROUPS_PER_NODE) };
     shards.min((u32::from(each) * nodes).next_multiple_of(regions.max(1)))
 }
 
@@ -74,11 +75,11 @@ pub fn groups_to_grow(nodes: u32, regions: u32) -> u32 {
 /// Lanes for each of `nodes` that share `cores`. The rest of the cores go to the network, the
 /// disk and the clients.
 ///
-/// Every lane sends frames to every other, so more than four cost more than they give. Only with many `groups`,
-/// whose entries are the larger cost, do six pay. See journal/fewer-lanes.md.
+/// Every lane sends frames to every other, so more than three cost more than they give. Only with many `groups`,
+/// whose entries are the larger cost, do six pay. See journal/shape-of-a-node.md.
 pub fn default_lanes(cores: usize, nodes: usize, groups: Option<u32>) -> u16 {
     let are_many = groups.is_some_and(|it| it as usize > MANY_GROUPS_PER_NODE * nodes);
-    (cores * 3 / (5 * nodes.max(1))).clamp(1, if are_many { 6 } else { 4 }) as u16
+    (cores * 3 / (5 * nodes.max(1))).clamp(1, if are_many { 6 } else { LANES_USUAL.into() }) as u16
 }
 
 impl ClusterFile {
@@ -342,7 +343,7 @@ fn the_default_groups_share_out_evenly_over_the_default_lanes() {
         let lanes = default_lanes(cores, 3, None);
         (lanes, default_groups(64, 3, lanes, 1))
     };
-    assert_eq!([2, 10, 16, 32, 256].map(layout), [(1, 18), (2, 18), (3, 18), (4, 12), (4, 12)]);
-    assert_eq!([36, 2_000].map(|groups| default_lanes(32, 3, Some(groups))), [4, 6]);
+    assert_eq!([2, 10, 16, 32, 256].map(layout), [(1, 18), (2, 18), (3, 9), (3, 9), (3, 9)]);
+    assert_eq!([36, 2_000].map(|groups| default_lanes(32, 3, Some(groups))), [3, 6]);
     assert_eq!([0, 5, 6, 256].map(|lanes| default_groups(64, 3, lanes, 1)), [18, 15, 18, 18]);
 }
