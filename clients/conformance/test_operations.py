@@ -106,3 +106,23 @@ def test_a_statement_says_what_each_line_was_and_a_lookup_what_is_left(cluster, 
     assert client.ask("left", a, 2) == ["none 0", f"{a} 25 15", f"{b} 25 15"]
     assert client.ask("left", a, 4) == ["voided 0", f"{a} 0 0"]
     assert client.ask("left", a, 5) == client.ask("left", a, 99) == []
+
+
+def test_a_cap_and_a_limit_on_debits_are_set_met_read_back_and_removed(client):
+    a, b = two_wallets(client, 60)
+
+    def change(command, id, wallet, *amounts):
+        sent = confirmed(client.ask(command, id, wallet, *amounts))
+        assert confirmed(client.ask("details", wallet, id)) == sent
+
+    change("cap", 1, a, 105)
+    change("window", 2, a, 30, 3600)
+    assert client.ask("limits", a) == ["105 30 3600"]
+    assert client.ask("hold", 3, 60, f"{a}:-31", f"{b}:31") == ["declined limit"]
+    confirmed(client.ask("hold", 4, 60, f"{b}:-6", f"{a}:6"))
+    assert client.ask("capture", 5, f"{b}:4") == ["declined cap"]
+    assert client.ask("cap", 6, a, -1) == client.ask("window", 6, a, 5, 0) == ["invalid"]
+    change("cap", 6, a)
+    change("window", 7, a)
+    assert client.ask("limits", a) == ["0 0 0"]
+    confirmed(client.ask("capture", 8, f"{b}:4"))

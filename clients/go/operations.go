@@ -67,11 +67,36 @@ type Void struct {
 type Amendment struct {
 	ID     ID
 	Wallet uint64
-	// Give one of these two.
+	// Give one of these two, or one of the last three.
 	OverdraftLimit *int64
 	Status         Status
 	ValidUntil     Timestamp
 	Reference      string
+	MaxBalance     *int64
+	DebitLimit     *DebitLimit
+	RemoveLimit    Limit
+}
+
+// A DebitLimit is the most that a wallet's held money and its debits in a rolling window may come to.
+type DebitLimit struct {
+	Amount int64
+	Window time.Duration
+}
+
+// A Limit names one that an [Amendment] removes.
+type Limit = pb.WalletLimit
+
+// The limits that a wallet may have besides its overdraft.
+const (
+	LimitOnBalance = pb.WalletLimit_WALLET_LIMIT_MAX_BALANCE
+	LimitOnDebits  = pb.WalletLimit_WALLET_LIMIT_DEBIT_LIMIT
+)
+
+func decodeDebitLimit(wire *pb.DebitLimit) *DebitLimit {
+	if wire == nil {
+		return nil
+	}
+	return &DebitLimit{wire.Amount, time.Duration(wire.WindowNanos)}
 }
 
 // A Status says what a wallet takes part in.
@@ -214,10 +239,19 @@ func (v Void) encode() *pb.Operation {
 func (a Amendment) encode() *pb.Operation {
 	wire, kind := newOperation(a.ID, a.Wallet, a.ValidUntil, a.Reference), &pb.Operation_Amendment{Wallet: a.Wallet}
 	switch {
-	case a.OverdraftLimit != nil && a.Status == 0:
+	case count(a.OverdraftLimit != nil)+count(a.Status != 0)+count(a.MaxBalance != nil)+count(a.DebitLimit != nil)+count(a.RemoveLimit != 0) != 1:
+		return wire
+	case a.OverdraftLimit != nil:
 		kind.Change = &pb.Operation_Amendment_OverdraftLimit{OverdraftLimit: *a.OverdraftLimit}
-	case a.OverdraftLimit == nil && a.Status >= Open && a.Status <= Closed:
+	case pb.WalletStatus_name[int32(a.Status)] != "" && a.Status != 0:
 		kind.Change = &pb.Operation_Amendment_Status{Status: a.Status}
+	case a.MaxBalance != nil:
+		kind.Change = &pb.Operation_Amendment_MaxBalance{MaxBalance: *a.MaxBalance}
+	case a.DebitLimit != nil:
+		limit := &pb.DebitLimit{Amount: a.DebitLimit.Amount, WindowNanos: int64(a.DebitLimit.Window)}
+		kind.Change = &pb.Operation_Amendment_DebitLimit{DebitLimit: limit}
+	case a.RemoveLimit != 0:
+		kind.Change = &pb.Operation_Amendment_RemoveLimit{RemoveLimit: a.RemoveLimit}
 	default:
 		return wire
 	}
@@ -249,9 +283,13 @@ func decodeOperation(wire *pb.Operation) Operation {
 	case *pb.Operation_Void_:
 		return Void{id, decodeIdentity(kind.Void.Hold), until, reference, wire.Owner}
 	case *pb.Operation_Amendment_:
-		a := Amendment{id, kind.Amendment.Wallet, nil, kind.Amendment.GetStatus(), until, reference}
-		if a.Status == 0 {
-			a.OverdraftLimit = new(kind.Amendment.GetOverdraftLimit())
+		a := Amendment{ID: id, Wallet: kind.Amendment.Wallet, Status: kind.Amendment.GetStatus(), ValidUntil: until, Reference: reference}
+		a.DebitLimit, a.RemoveLimit = decodeDebitLimit(kind.Amendment.GetDebitLimit()), kind.Amendment.GetRemoveLimit()
+		switch change := kind.Amendment.Change.(type) {
+		case *pb.Operation_Amendment_OverdraftLimit:
+			a.OverdraftLimit = &change.OverdraftLimit
+		case *pb.Operation_Amendment_MaxBalance:
+			a.MaxBalance = &change.MaxBalance
 		}
 		return a
 	}

@@ -12,6 +12,9 @@ type Wallet struct {
 	Currency                     string
 	Posted, Held, OverdraftLimit int64
 	Status                       Status
+	// These two are nil unless the wallet has that limit.
+	MaxBalance *int64
+	DebitLimit *DebitLimit
 }
 
 // An OpenHold is what one hold still reserves of one wallet.
@@ -34,7 +37,7 @@ func (c *Client) Wallets(ctx context.Context, at ReadAt, wallets ...uint64) ([]W
 	reply, err := retry(ctx, c, t, unary(c, pb.LedgerClient.Wallets, request))
 	var states []Wallet
 	for _, w := range reply.GetWallets() {
-		states = append(states, Wallet{w.Currency, w.Posted, w.Held, w.OverdraftLimit, w.Status})
+		states = append(states, Wallet{w.Currency, w.Posted, w.Held, w.OverdraftLimit, w.Status, w.MaxBalance, decodeDebitLimit(w.DebitLimit)})
 	}
 	c.Observe(Timestamp(reply.GetTimestamp()))
 	return states, Timestamp(reply.GetTimestamp()), err

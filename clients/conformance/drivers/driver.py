@@ -31,6 +31,14 @@ def operation(command: str, id: int, first: str, rest: list[str]) -> meridian.Op
         return meridian.Amendment(id, int(first), status="frozen")
     if command == "limit":
         return meridian.Amendment(id, int(first), overdraft_limit=int(rest[0]))
+    if command in ("cap", "window") and not rest:
+        limit: meridian.Limit = "max-balance" if command == "cap" else "debit-limit"
+        return meridian.Amendment(id, int(first), remove_limit=limit)
+    if command == "cap":
+        return meridian.Amendment(id, int(first), max_balance=int(rest[0]))
+    if command == "window":
+        debits = meridian.DebitLimit(int(rest[0]), timedelta(seconds=int(rest[1])))
+        return meridian.Amendment(id, int(first), debit_limit=debits)
     parts = [leg.split(":") for leg in rest]
     legs = {int(leg[0]): int(leg[1]) for leg in parts}
     if command == "hold":
@@ -61,8 +69,6 @@ def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
         case ["transfer", id, *legs]:
             changes = {int(wallet): int(by) for wallet, by in (leg.split(":") for leg in legs)}
             yield result_line(client.transfer(meridian.Transfer(int(id), changes)))
-        case ["hold" | "capture" | "void" | "refund" | "until" | "freeze" | "limit", *_]:
-            yield applied(client, operation(words[0], int(words[1]), words[2], words[3:]))
         case ["bulk", copies, command, id, first, *rest]:
             owner, colon, number = first.rpartition(":")
             operations = (
@@ -126,6 +132,12 @@ def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
             yield from ((total.wallets, total.balance) for total in client.audit().totals.values())
         case ["every"]:
             yield from ((row.wallet, row.balance) for row in client.every_balance())
+        case ["limits", wallet]:
+            for state in client.wallets([int(wallet)]).wallets.values():
+                amount, window = state.debit_limit or (0, timedelta())
+                yield state.max_balance or 0, amount, int(window.total_seconds())
+        case [command, id, first, *rest]:
+            yield applied(client, operation(command, int(id), first, rest))
 
 
 def main() -> None:

@@ -26,6 +26,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type WalletLimit int32
+
+const (
+	WalletLimit_WALLET_LIMIT_UNSPECIFIED WalletLimit = 0
+	WalletLimit_WALLET_LIMIT_MAX_BALANCE WalletLimit = 1
+	WalletLimit_WALLET_LIMIT_DEBIT_LIMIT WalletLimit = 2
+)
+
+// Enum value maps for WalletLimit.
+var (
+	WalletLimit_name = map[int32]string{
+		0: "WALLET_LIMIT_UNSPECIFIED",
+		1: "WALLET_LIMIT_MAX_BALANCE",
+		2: "WALLET_LIMIT_DEBIT_LIMIT",
+	}
+	WalletLimit_value = map[string]int32{
+		"WALLET_LIMIT_UNSPECIFIED": 0,
+		"WALLET_LIMIT_MAX_BALANCE": 1,
+		"WALLET_LIMIT_DEBIT_LIMIT": 2,
+	}
+)
+
+func (x WalletLimit) Enum() *WalletLimit {
+	p := new(WalletLimit)
+	*p = x
+	return p
+}
+
+func (x WalletLimit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WalletLimit) Descriptor() protoreflect.EnumDescriptor {
+	return file_meridian_v1_operations_proto_enumTypes[0].Descriptor()
+}
+
+func (WalletLimit) Type() protoreflect.EnumType {
+	return &file_meridian_v1_operations_proto_enumTypes[0]
+}
+
+func (x WalletLimit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WalletLimit.Descriptor instead.
+func (WalletLimit) EnumDescriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{0}
+}
+
 type WalletStatus int32
 
 const (
@@ -69,11 +118,11 @@ func (x WalletStatus) String() string {
 }
 
 func (WalletStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_meridian_v1_operations_proto_enumTypes[0].Descriptor()
+	return file_meridian_v1_operations_proto_enumTypes[1].Descriptor()
 }
 
 func (WalletStatus) Type() protoreflect.EnumType {
-	return &file_meridian_v1_operations_proto_enumTypes[0]
+	return &file_meridian_v1_operations_proto_enumTypes[1]
 }
 
 func (x WalletStatus) Number() protoreflect.EnumNumber {
@@ -82,7 +131,7 @@ func (x WalletStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WalletStatus.Descriptor instead.
 func (WalletStatus) EnumDescriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{0}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{1}
 }
 
 type HoldState int32
@@ -127,11 +176,11 @@ func (x HoldState) String() string {
 }
 
 func (HoldState) Descriptor() protoreflect.EnumDescriptor {
-	return file_meridian_v1_operations_proto_enumTypes[1].Descriptor()
+	return file_meridian_v1_operations_proto_enumTypes[2].Descriptor()
 }
 
 func (HoldState) Type() protoreflect.EnumType {
-	return &file_meridian_v1_operations_proto_enumTypes[1]
+	return &file_meridian_v1_operations_proto_enumTypes[2]
 }
 
 func (x HoldState) Number() protoreflect.EnumNumber {
@@ -140,7 +189,7 @@ func (x HoldState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldState.Descriptor instead.
 func (HoldState) EnumDescriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{1}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{2}
 }
 
 type RecordedOperation_Step_Action int32
@@ -188,11 +237,11 @@ func (x RecordedOperation_Step_Action) String() string {
 }
 
 func (RecordedOperation_Step_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_meridian_v1_operations_proto_enumTypes[2].Descriptor()
+	return file_meridian_v1_operations_proto_enumTypes[3].Descriptor()
 }
 
 func (RecordedOperation_Step_Action) Type() protoreflect.EnumType {
-	return &file_meridian_v1_operations_proto_enumTypes[2]
+	return &file_meridian_v1_operations_proto_enumTypes[3]
 }
 
 func (x RecordedOperation_Step_Action) Number() protoreflect.EnumNumber {
@@ -201,7 +250,7 @@ func (x RecordedOperation_Step_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RecordedOperation_Step_Action.Descriptor instead.
 func (RecordedOperation_Step_Action) EnumDescriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{2, 0, 0}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{3, 0, 0}
 }
 
 type LineDetails_Kind int32
@@ -249,11 +298,11 @@ func (x LineDetails_Kind) String() string {
 }
 
 func (LineDetails_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_meridian_v1_operations_proto_enumTypes[3].Descriptor()
+	return file_meridian_v1_operations_proto_enumTypes[4].Descriptor()
 }
 
 func (LineDetails_Kind) Type() protoreflect.EnumType {
-	return &file_meridian_v1_operations_proto_enumTypes[3]
+	return &file_meridian_v1_operations_proto_enumTypes[4]
 }
 
 func (x LineDetails_Kind) Number() protoreflect.EnumNumber {
@@ -262,7 +311,7 @@ func (x LineDetails_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LineDetails_Kind.Descriptor instead.
 func (LineDetails_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14, 0}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Names a transfer or an operation.
@@ -495,6 +544,61 @@ func (*Operation_Void_) isOperation_Kind() {}
 
 func (*Operation_Amendment_) isOperation_Kind() {}
 
+// A debit or hold is declined if it comes to over `amount` together with what the wallet has held, and with
+// all its debits in the window that ends at its timestamp. Captures and privileged debits count, but pass.
+type DebitLimit struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Amount int64                  `protobuf:"fixed64,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Above zero, and at most 366 days.
+	WindowNanos   int64 `protobuf:"varint,2,opt,name=window_nanos,json=windowNanos,proto3" json:"window_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DebitLimit) Reset() {
+	*x = DebitLimit{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DebitLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DebitLimit) ProtoMessage() {}
+
+func (x *DebitLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DebitLimit.ProtoReflect.Descriptor instead.
+func (*DebitLimit) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DebitLimit) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *DebitLimit) GetWindowNanos() int64 {
+	if x != nil {
+		return x.WindowNanos
+	}
+	return 0
+}
+
 // An operation that has an outcome. It comes beside a Transfer, whose legs are what it posts if it is
 // confirmed: one for each wallet that it touches, so all zero for a hold, a void or an amendment.
 type RecordedOperation struct {
@@ -511,7 +615,7 @@ type RecordedOperation struct {
 
 func (x *RecordedOperation) Reset() {
 	*x = RecordedOperation{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[2]
+	mi := &file_meridian_v1_operations_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +627,7 @@ func (x *RecordedOperation) String() string {
 func (*RecordedOperation) ProtoMessage() {}
 
 func (x *RecordedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[2]
+	mi := &file_meridian_v1_operations_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +640,7 @@ func (x *RecordedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedOperation.ProtoReflect.Descriptor instead.
 func (*RecordedOperation) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecordedOperation) GetRequest() *Operation {
@@ -572,7 +676,7 @@ type WalletsRequest struct {
 
 func (x *WalletsRequest) Reset() {
 	*x = WalletsRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[3]
+	mi := &file_meridian_v1_operations_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +688,7 @@ func (x *WalletsRequest) String() string {
 func (*WalletsRequest) ProtoMessage() {}
 
 func (x *WalletsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[3]
+	mi := &file_meridian_v1_operations_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +701,7 @@ func (x *WalletsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalletsRequest.ProtoReflect.Descriptor instead.
 func (*WalletsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WalletsRequest) GetWallets() []uint64 {
@@ -632,7 +736,7 @@ type WalletsReply struct {
 
 func (x *WalletsReply) Reset() {
 	*x = WalletsReply{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[4]
+	mi := &file_meridian_v1_operations_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +748,7 @@ func (x *WalletsReply) String() string {
 func (*WalletsReply) ProtoMessage() {}
 
 func (x *WalletsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[4]
+	mi := &file_meridian_v1_operations_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +761,7 @@ func (x *WalletsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalletsReply.ProtoReflect.Descriptor instead.
 func (*WalletsReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WalletsReply) GetTimestamp() int64 {
@@ -682,13 +786,15 @@ type Wallet struct {
 	Held           int64                  `protobuf:"fixed64,3,opt,name=held,proto3" json:"held,omitempty"`
 	OverdraftLimit int64                  `protobuf:"fixed64,4,opt,name=overdraft_limit,json=overdraftLimit,proto3" json:"overdraft_limit,omitempty"`
 	Status         WalletStatus           `protobuf:"varint,5,opt,name=status,proto3,enum=meridian.v1.WalletStatus" json:"status,omitempty"`
+	MaxBalance     *int64                 `protobuf:"fixed64,60,opt,name=max_balance,json=maxBalance,proto3,oneof" json:"max_balance,omitempty"`
+	DebitLimit     *DebitLimit            `protobuf:"bytes,61,opt,name=debit_limit,json=debitLimit,proto3" json:"debit_limit,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Wallet) Reset() {
 	*x = Wallet{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[5]
+	mi := &file_meridian_v1_operations_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +806,7 @@ func (x *Wallet) String() string {
 func (*Wallet) ProtoMessage() {}
 
 func (x *Wallet) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[5]
+	mi := &file_meridian_v1_operations_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +819,7 @@ func (x *Wallet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wallet.ProtoReflect.Descriptor instead.
 func (*Wallet) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Wallet) GetCurrency() string {
@@ -751,6 +857,20 @@ func (x *Wallet) GetStatus() WalletStatus {
 	return WalletStatus_WALLET_STATUS_UNSPECIFIED
 }
 
+func (x *Wallet) GetMaxBalance() int64 {
+	if x != nil && x.MaxBalance != nil {
+		return *x.MaxBalance
+	}
+	return 0
+}
+
+func (x *Wallet) GetDebitLimit() *DebitLimit {
+	if x != nil {
+		return x.DebitLimit
+	}
+	return nil
+}
+
 type DrawsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The owner of the hold or transfer, or a wallet with a leg in the commit.
@@ -764,7 +884,7 @@ type DrawsRequest struct {
 
 func (x *DrawsRequest) Reset() {
 	*x = DrawsRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[6]
+	mi := &file_meridian_v1_operations_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +896,7 @@ func (x *DrawsRequest) String() string {
 func (*DrawsRequest) ProtoMessage() {}
 
 func (x *DrawsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[6]
+	mi := &file_meridian_v1_operations_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +909,7 @@ func (x *DrawsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawsRequest.ProtoReflect.Descriptor instead.
 func (*DrawsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrawsRequest) GetWallet() uint64 {
@@ -823,7 +943,7 @@ type DrawsReply struct {
 
 func (x *DrawsReply) Reset() {
 	*x = DrawsReply{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[7]
+	mi := &file_meridian_v1_operations_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +955,7 @@ func (x *DrawsReply) String() string {
 func (*DrawsReply) ProtoMessage() {}
 
 func (x *DrawsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[7]
+	mi := &file_meridian_v1_operations_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +968,7 @@ func (x *DrawsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawsReply.ProtoReflect.Descriptor instead.
 func (*DrawsReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DrawsReply) GetDraws() []*DrawsReply_Draw {
@@ -872,7 +992,7 @@ type LostRecord struct {
 
 func (x *LostRecord) Reset() {
 	*x = LostRecord{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	mi := &file_meridian_v1_operations_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1004,7 @@ func (x *LostRecord) String() string {
 func (*LostRecord) ProtoMessage() {}
 
 func (x *LostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	mi := &file_meridian_v1_operations_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1017,7 @@ func (x *LostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRecord.ProtoReflect.Descriptor instead.
 func (*LostRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LostRecord) GetKind() isLostRecord_Kind {
@@ -973,7 +1093,7 @@ type LostRecordsRequest struct {
 
 func (x *LostRecordsRequest) Reset() {
 	*x = LostRecordsRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1105,7 @@ func (x *LostRecordsRequest) String() string {
 func (*LostRecordsRequest) ProtoMessage() {}
 
 func (x *LostRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1118,7 @@ func (x *LostRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRecordsRequest.ProtoReflect.Descriptor instead.
 func (*LostRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LostRecordsRequest) GetGroup() uint32 {
@@ -1039,7 +1159,7 @@ type LostRecordsReply struct {
 
 func (x *LostRecordsReply) Reset() {
 	*x = LostRecordsReply{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1171,7 @@ func (x *LostRecordsReply) String() string {
 func (*LostRecordsReply) ProtoMessage() {}
 
 func (x *LostRecordsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1184,7 @@ func (x *LostRecordsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRecordsReply.ProtoReflect.Descriptor instead.
 func (*LostRecordsReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LostRecordsReply) GetRecords() []*LostRecord {
@@ -1095,7 +1215,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1227,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1240,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HoldsRequest) GetWallet() uint64 {
@@ -1164,7 +1284,7 @@ type HoldsReply struct {
 
 func (x *HoldsReply) Reset() {
 	*x = HoldsReply{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1296,7 @@ func (x *HoldsReply) String() string {
 func (*HoldsReply) ProtoMessage() {}
 
 func (x *HoldsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1309,7 @@ func (x *HoldsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsReply.ProtoReflect.Descriptor instead.
 func (*HoldsReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HoldsReply) GetTimestamp() int64 {
@@ -1225,7 +1345,7 @@ type OpenHold struct {
 
 func (x *OpenHold) Reset() {
 	*x = OpenHold{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1357,7 @@ func (x *OpenHold) String() string {
 func (*OpenHold) ProtoMessage() {}
 
 func (x *OpenHold) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1370,7 @@ func (x *OpenHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenHold.ProtoReflect.Descriptor instead.
 func (*OpenHold) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenHold) GetHold() *Identity {
@@ -1290,7 +1410,7 @@ type LineDetails struct {
 
 func (x *LineDetails) Reset() {
 	*x = LineDetails{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1422,7 @@ func (x *LineDetails) String() string {
 func (*LineDetails) ProtoMessage() {}
 
 func (x *LineDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1435,7 @@ func (x *LineDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineDetails.ProtoReflect.Descriptor instead.
 func (*LineDetails) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LineDetails) GetKind() LineDetails_Kind {
@@ -1361,7 +1481,7 @@ type Remainder struct {
 
 func (x *Remainder) Reset() {
 	*x = Remainder{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1493,7 @@ func (x *Remainder) String() string {
 func (*Remainder) ProtoMessage() {}
 
 func (x *Remainder) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1506,7 @@ func (x *Remainder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remainder.ProtoReflect.Descriptor instead.
 func (*Remainder) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Remainder) GetHoldState() HoldState {
@@ -1424,7 +1544,7 @@ type Operation_Leg struct {
 
 func (x *Operation_Leg) Reset() {
 	*x = Operation_Leg{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1556,7 @@ func (x *Operation_Leg) String() string {
 func (*Operation_Leg) ProtoMessage() {}
 
 func (x *Operation_Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1607,7 @@ type Operation_Transfer struct {
 
 func (x *Operation_Transfer) Reset() {
 	*x = Operation_Transfer{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1619,7 @@ func (x *Operation_Transfer) String() string {
 func (*Operation_Transfer) ProtoMessage() {}
 
 func (x *Operation_Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1673,7 @@ type Operation_Hold struct {
 
 func (x *Operation_Hold) Reset() {
 	*x = Operation_Hold{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1685,7 @@ func (x *Operation_Hold) String() string {
 func (*Operation_Hold) ProtoMessage() {}
 
 func (x *Operation_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1764,7 @@ type Operation_Capture struct {
 
 func (x *Operation_Capture) Reset() {
 	*x = Operation_Capture{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[19]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1776,7 @@ func (x *Operation_Capture) String() string {
 func (*Operation_Capture) ProtoMessage() {}
 
 func (x *Operation_Capture) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[19]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1823,7 @@ type Operation_Void struct {
 
 func (x *Operation_Void) Reset() {
 	*x = Operation_Void{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[20]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1835,7 @@ func (x *Operation_Void) String() string {
 func (*Operation_Void) ProtoMessage() {}
 
 func (x *Operation_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[20]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,6 +1866,9 @@ type Operation_Amendment struct {
 	//
 	//	*Operation_Amendment_OverdraftLimit
 	//	*Operation_Amendment_Status
+	//	*Operation_Amendment_MaxBalance
+	//	*Operation_Amendment_DebitLimit
+	//	*Operation_Amendment_RemoveLimit
 	Change        isOperation_Amendment_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1753,7 +1876,7 @@ type Operation_Amendment struct {
 
 func (x *Operation_Amendment) Reset() {
 	*x = Operation_Amendment{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[21]
+	mi := &file_meridian_v1_operations_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1888,7 @@ func (x *Operation_Amendment) String() string {
 func (*Operation_Amendment) ProtoMessage() {}
 
 func (x *Operation_Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[21]
+	mi := &file_meridian_v1_operations_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,6 +1936,33 @@ func (x *Operation_Amendment) GetStatus() WalletStatus {
 	return WalletStatus_WALLET_STATUS_UNSPECIFIED
 }
 
+func (x *Operation_Amendment) GetMaxBalance() int64 {
+	if x != nil {
+		if x, ok := x.Change.(*Operation_Amendment_MaxBalance); ok {
+			return x.MaxBalance
+		}
+	}
+	return 0
+}
+
+func (x *Operation_Amendment) GetDebitLimit() *DebitLimit {
+	if x != nil {
+		if x, ok := x.Change.(*Operation_Amendment_DebitLimit); ok {
+			return x.DebitLimit
+		}
+	}
+	return nil
+}
+
+func (x *Operation_Amendment) GetRemoveLimit() WalletLimit {
+	if x != nil {
+		if x, ok := x.Change.(*Operation_Amendment_RemoveLimit); ok {
+			return x.RemoveLimit
+		}
+	}
+	return WalletLimit_WALLET_LIMIT_UNSPECIFIED
+}
+
 type isOperation_Amendment_Change interface {
 	isOperation_Amendment_Change()
 }
@@ -1826,9 +1976,28 @@ type Operation_Amendment_Status struct {
 	Status WalletStatus `protobuf:"varint,3,opt,name=status,proto3,enum=meridian.v1.WalletStatus,oneof"`
 }
 
+type Operation_Amendment_MaxBalance struct {
+	// A credit that would take the posted balance above this is declined, unless it is privileged.
+	MaxBalance int64 `protobuf:"fixed64,60,opt,name=max_balance,json=maxBalance,proto3,oneof"`
+}
+
+type Operation_Amendment_DebitLimit struct {
+	DebitLimit *DebitLimit `protobuf:"bytes,61,opt,name=debit_limit,json=debitLimit,proto3,oneof"`
+}
+
+type Operation_Amendment_RemoveLimit struct {
+	RemoveLimit WalletLimit `protobuf:"varint,62,opt,name=remove_limit,json=removeLimit,proto3,enum=meridian.v1.WalletLimit,oneof"`
+}
+
 func (*Operation_Amendment_OverdraftLimit) isOperation_Amendment_Change() {}
 
 func (*Operation_Amendment_Status) isOperation_Amendment_Change() {}
+
+func (*Operation_Amendment_MaxBalance) isOperation_Amendment_Change() {}
+
+func (*Operation_Amendment_DebitLimit) isOperation_Amendment_Change() {}
+
+func (*Operation_Amendment_RemoveLimit) isOperation_Amendment_Change() {}
 
 // What happens to a wallet besides the posting of its leg.
 type RecordedOperation_Step struct {
@@ -1843,7 +2012,7 @@ type RecordedOperation_Step struct {
 
 func (x *RecordedOperation_Step) Reset() {
 	*x = RecordedOperation_Step{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[22]
+	mi := &file_meridian_v1_operations_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2024,7 @@ func (x *RecordedOperation_Step) String() string {
 func (*RecordedOperation_Step) ProtoMessage() {}
 
 func (x *RecordedOperation_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[22]
+	mi := &file_meridian_v1_operations_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2037,7 @@ func (x *RecordedOperation_Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedOperation_Step.ProtoReflect.Descriptor instead.
 func (*RecordedOperation_Step) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{2, 0}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *RecordedOperation_Step) GetWallet() uint64 {
@@ -1913,7 +2082,7 @@ type DrawsReply_Draw struct {
 
 func (x *DrawsReply_Draw) Reset() {
 	*x = DrawsReply_Draw{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[23]
+	mi := &file_meridian_v1_operations_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2094,7 @@ func (x *DrawsReply_Draw) String() string {
 func (*DrawsReply_Draw) ProtoMessage() {}
 
 func (x *DrawsReply_Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[23]
+	mi := &file_meridian_v1_operations_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2107,7 @@ func (x *DrawsReply_Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawsReply_Draw.ProtoReflect.Descriptor instead.
 func (*DrawsReply_Draw) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{7, 0}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *DrawsReply_Draw) GetOriginal() *Identity {
@@ -1979,7 +2148,7 @@ type LostRecord_Draw struct {
 
 func (x *LostRecord_Draw) Reset() {
 	*x = LostRecord_Draw{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[24]
+	mi := &file_meridian_v1_operations_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2160,7 @@ func (x *LostRecord_Draw) String() string {
 func (*LostRecord_Draw) ProtoMessage() {}
 
 func (x *LostRecord_Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[24]
+	mi := &file_meridian_v1_operations_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2173,7 @@ func (x *LostRecord_Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRecord_Draw.ProtoReflect.Descriptor instead.
 func (*LostRecord_Draw) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8, 0}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *LostRecord_Draw) GetTimestamp() int64 {
@@ -2031,7 +2200,7 @@ type LostRecord_PostedLate struct {
 
 func (x *LostRecord_PostedLate) Reset() {
 	*x = LostRecord_PostedLate{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[25]
+	mi := &file_meridian_v1_operations_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2212,7 @@ func (x *LostRecord_PostedLate) String() string {
 func (*LostRecord_PostedLate) ProtoMessage() {}
 
 func (x *LostRecord_PostedLate) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[25]
+	mi := &file_meridian_v1_operations_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2225,7 @@ func (x *LostRecord_PostedLate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRecord_PostedLate.ProtoReflect.Descriptor instead.
 func (*LostRecord_PostedLate) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8, 1}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *LostRecord_PostedLate) GetPosted() *Position {
@@ -2085,7 +2254,7 @@ type Remainder_Leg struct {
 
 func (x *Remainder_Leg) Reset() {
 	*x = Remainder_Leg{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[26]
+	mi := &file_meridian_v1_operations_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2266,7 @@ func (x *Remainder_Leg) String() string {
 func (*Remainder_Leg) ProtoMessage() {}
 
 func (x *Remainder_Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[26]
+	mi := &file_meridian_v1_operations_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2279,7 @@ func (x *Remainder_Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remainder_Leg.ProtoReflect.Descriptor instead.
 func (*Remainder_Leg) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15, 0}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Remainder_Leg) GetWallet() uint64 {
@@ -2141,7 +2310,8 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x1cmeridian/v1/operations.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\"I\n" +
 	"\bIdentity\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12'\n" +
-	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\xaa\t\n" +
+	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\xc8\n" +
+	"\n" +
 	"\tOperation\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\x12\x19\n" +
 	"\x05owner\x18\x02 \x01(\x06H\x01R\x05owner\x88\x01\x01\x12=\n" +
@@ -2176,15 +2346,24 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x04hold\x18\x02 \x01(\v2\x15.meridian.v1.IdentityR\x04hold\x12\x1b\n" +
 	"\tkeep_rest\x18\x03 \x01(\bR\bkeepRest\x1a1\n" +
 	"\x04Void\x12)\n" +
-	"\x04hold\x18\x02 \x01(\v2\x15.meridian.v1.IdentityR\x04hold\x1a\x8d\x01\n" +
+	"\x04hold\x18\x02 \x01(\v2\x15.meridian.v1.IdentityR\x04hold\x1a\xab\x02\n" +
 	"\tAmendment\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12)\n" +
 	"\x0foverdraft_limit\x18\x02 \x01(\x10H\x00R\x0eoverdraftLimit\x123\n" +
-	"\x06status\x18\x03 \x01(\x0e2\x19.meridian.v1.WalletStatusH\x00R\x06statusB\b\n" +
+	"\x06status\x18\x03 \x01(\x0e2\x19.meridian.v1.WalletStatusH\x00R\x06status\x12!\n" +
+	"\vmax_balance\x18< \x01(\x10H\x00R\n" +
+	"maxBalance\x12:\n" +
+	"\vdebit_limit\x18= \x01(\v2\x17.meridian.v1.DebitLimitH\x00R\n" +
+	"debitLimit\x12=\n" +
+	"\fremove_limit\x18> \x01(\x0e2\x18.meridian.v1.WalletLimitH\x00R\vremoveLimitB\b\n" +
 	"\x06changeB\x06\n" +
 	"\x04kindB\b\n" +
 	"\x06_ownerB\x0e\n" +
-	"\f_valid_until\"\xdf\x03\n" +
+	"\f_valid_until\"G\n" +
+	"\n" +
+	"DebitLimit\x12\x16\n" +
+	"\x06amount\x18\x01 \x01(\x10R\x06amount\x12!\n" +
+	"\fwindow_nanos\x18\x02 \x01(\x03R\vwindowNanos\"\xdf\x03\n" +
 	"\x11RecordedOperation\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.meridian.v1.OperationR\arequest\x129\n" +
 	"\x05steps\x18\x02 \x03(\v2#.meridian.v1.RecordedOperation.StepR\x05steps\x12+\n" +
@@ -2208,13 +2387,18 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x04seen\x18\x03 \x01(\x10R\x04seen\"[\n" +
 	"\fWalletsReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12-\n" +
-	"\awallets\x18\x02 \x03(\v2\x13.meridian.v1.WalletR\awallets\"\xac\x01\n" +
+	"\awallets\x18\x02 \x03(\v2\x13.meridian.v1.WalletR\awallets\"\x9c\x02\n" +
 	"\x06Wallet\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x16\n" +
 	"\x06posted\x18\x02 \x01(\x10R\x06posted\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\x10R\x04held\x12'\n" +
 	"\x0foverdraft_limit\x18\x04 \x01(\x10R\x0eoverdraftLimit\x121\n" +
-	"\x06status\x18\x05 \x01(\x0e2\x19.meridian.v1.WalletStatusR\x06status\"a\n" +
+	"\x06status\x18\x05 \x01(\x0e2\x19.meridian.v1.WalletStatusR\x06status\x12$\n" +
+	"\vmax_balance\x18< \x01(\x10H\x00R\n" +
+	"maxBalance\x88\x01\x01\x128\n" +
+	"\vdebit_limit\x18= \x01(\v2\x17.meridian.v1.DebitLimitR\n" +
+	"debitLimitB\x0e\n" +
+	"\f_max_balance\"a\n" +
 	"\fDrawsRequest\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12%\n" +
 	"\x02by\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\x02by\x12\x12\n" +
@@ -2289,7 +2473,11 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\x10R\x04left\x12\x1a\n" +
 	"\brefunded\x18\x03 \x01(\x10R\brefundedB\v\n" +
-	"\t_captured*\xbc\x01\n" +
+	"\t_captured*g\n" +
+	"\vWalletLimit\x12\x1c\n" +
+	"\x18WALLET_LIMIT_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18WALLET_LIMIT_MAX_BALANCE\x10\x01\x12\x1c\n" +
+	"\x18WALLET_LIMIT_DEBIT_LIMIT\x10\x02*\xbc\x01\n" +
 	"\fWalletStatus\x12\x1d\n" +
 	"\x19WALLET_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12WALLET_STATUS_OPEN\x10\x01\x12\x1f\n" +
@@ -2316,89 +2504,94 @@ func file_meridian_v1_operations_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_operations_proto_rawDescData
 }
 
-var file_meridian_v1_operations_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_meridian_v1_operations_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_meridian_v1_operations_proto_goTypes = []any{
-	(WalletStatus)(0),                  // 0: meridian.v1.WalletStatus
-	(HoldState)(0),                     // 1: meridian.v1.HoldState
-	(RecordedOperation_Step_Action)(0), // 2: meridian.v1.RecordedOperation.Step.Action
-	(LineDetails_Kind)(0),              // 3: meridian.v1.LineDetails.Kind
-	(*Identity)(nil),                   // 4: meridian.v1.Identity
-	(*Operation)(nil),                  // 5: meridian.v1.Operation
-	(*RecordedOperation)(nil),          // 6: meridian.v1.RecordedOperation
-	(*WalletsRequest)(nil),             // 7: meridian.v1.WalletsRequest
-	(*WalletsReply)(nil),               // 8: meridian.v1.WalletsReply
-	(*Wallet)(nil),                     // 9: meridian.v1.Wallet
-	(*DrawsRequest)(nil),               // 10: meridian.v1.DrawsRequest
-	(*DrawsReply)(nil),                 // 11: meridian.v1.DrawsReply
-	(*LostRecord)(nil),                 // 12: meridian.v1.LostRecord
-	(*LostRecordsRequest)(nil),         // 13: meridian.v1.LostRecordsRequest
-	(*LostRecordsReply)(nil),           // 14: meridian.v1.LostRecordsReply
-	(*HoldsRequest)(nil),               // 15: meridian.v1.HoldsRequest
-	(*HoldsReply)(nil),                 // 16: meridian.v1.HoldsReply
-	(*OpenHold)(nil),                   // 17: meridian.v1.OpenHold
-	(*LineDetails)(nil),                // 18: meridian.v1.LineDetails
-	(*Remainder)(nil),                  // 19: meridian.v1.Remainder
-	(*Operation_Leg)(nil),              // 20: meridian.v1.Operation.Leg
-	(*Operation_Transfer)(nil),         // 21: meridian.v1.Operation.Transfer
-	(*Operation_Hold)(nil),             // 22: meridian.v1.Operation.Hold
-	(*Operation_Capture)(nil),          // 23: meridian.v1.Operation.Capture
-	(*Operation_Void)(nil),             // 24: meridian.v1.Operation.Void
-	(*Operation_Amendment)(nil),        // 25: meridian.v1.Operation.Amendment
-	(*RecordedOperation_Step)(nil),     // 26: meridian.v1.RecordedOperation.Step
-	(*DrawsReply_Draw)(nil),            // 27: meridian.v1.DrawsReply.Draw
-	(*LostRecord_Draw)(nil),            // 28: meridian.v1.LostRecord.Draw
-	(*LostRecord_PostedLate)(nil),      // 29: meridian.v1.LostRecord.PostedLate
-	(*Remainder_Leg)(nil),              // 30: meridian.v1.Remainder.Leg
-	(*TransferId)(nil),                 // 31: meridian.v1.TransferId
-	(*ReadAt)(nil),                     // 32: meridian.v1.ReadAt
-	(*Position)(nil),                   // 33: meridian.v1.Position
+	(WalletLimit)(0),                   // 0: meridian.v1.WalletLimit
+	(WalletStatus)(0),                  // 1: meridian.v1.WalletStatus
+	(HoldState)(0),                     // 2: meridian.v1.HoldState
+	(RecordedOperation_Step_Action)(0), // 3: meridian.v1.RecordedOperation.Step.Action
+	(LineDetails_Kind)(0),              // 4: meridian.v1.LineDetails.Kind
+	(*Identity)(nil),                   // 5: meridian.v1.Identity
+	(*Operation)(nil),                  // 6: meridian.v1.Operation
+	(*DebitLimit)(nil),                 // 7: meridian.v1.DebitLimit
+	(*RecordedOperation)(nil),          // 8: meridian.v1.RecordedOperation
+	(*WalletsRequest)(nil),             // 9: meridian.v1.WalletsRequest
+	(*WalletsReply)(nil),               // 10: meridian.v1.WalletsReply
+	(*Wallet)(nil),                     // 11: meridian.v1.Wallet
+	(*DrawsRequest)(nil),               // 12: meridian.v1.DrawsRequest
+	(*DrawsReply)(nil),                 // 13: meridian.v1.DrawsReply
+	(*LostRecord)(nil),                 // 14: meridian.v1.LostRecord
+	(*LostRecordsRequest)(nil),         // 15: meridian.v1.LostRecordsRequest
+	(*LostRecordsReply)(nil),           // 16: meridian.v1.LostRecordsReply
+	(*HoldsRequest)(nil),               // 17: meridian.v1.HoldsRequest
+	(*HoldsReply)(nil),                 // 18: meridian.v1.HoldsReply
+	(*OpenHold)(nil),                   // 19: meridian.v1.OpenHold
+	(*LineDetails)(nil),                // 20: meridian.v1.LineDetails
+	(*Remainder)(nil),                  // 21: meridian.v1.Remainder
+	(*Operation_Leg)(nil),              // 22: meridian.v1.Operation.Leg
+	(*Operation_Transfer)(nil),         // 23: meridian.v1.Operation.Transfer
+	(*Operation_Hold)(nil),             // 24: meridian.v1.Operation.Hold
+	(*Operation_Capture)(nil),          // 25: meridian.v1.Operation.Capture
+	(*Operation_Void)(nil),             // 26: meridian.v1.Operation.Void
+	(*Operation_Amendment)(nil),        // 27: meridian.v1.Operation.Amendment
+	(*RecordedOperation_Step)(nil),     // 28: meridian.v1.RecordedOperation.Step
+	(*DrawsReply_Draw)(nil),            // 29: meridian.v1.DrawsReply.Draw
+	(*LostRecord_Draw)(nil),            // 30: meridian.v1.LostRecord.Draw
+	(*LostRecord_PostedLate)(nil),      // 31: meridian.v1.LostRecord.PostedLate
+	(*Remainder_Leg)(nil),              // 32: meridian.v1.Remainder.Leg
+	(*TransferId)(nil),                 // 33: meridian.v1.TransferId
+	(*ReadAt)(nil),                     // 34: meridian.v1.ReadAt
+	(*Position)(nil),                   // 35: meridian.v1.Position
 }
 var file_meridian_v1_operations_proto_depIdxs = []int32{
-	31, // 0: meridian.v1.Identity.id:type_name -> meridian.v1.TransferId
-	31, // 1: meridian.v1.Operation.id:type_name -> meridian.v1.TransferId
-	21, // 2: meridian.v1.Operation.transfer:type_name -> meridian.v1.Operation.Transfer
-	22, // 3: meridian.v1.Operation.hold:type_name -> meridian.v1.Operation.Hold
-	23, // 4: meridian.v1.Operation.capture:type_name -> meridian.v1.Operation.Capture
-	24, // 5: meridian.v1.Operation.void:type_name -> meridian.v1.Operation.Void
-	25, // 6: meridian.v1.Operation.amendment:type_name -> meridian.v1.Operation.Amendment
-	5,  // 7: meridian.v1.RecordedOperation.request:type_name -> meridian.v1.Operation
-	26, // 8: meridian.v1.RecordedOperation.steps:type_name -> meridian.v1.RecordedOperation.Step
-	32, // 9: meridian.v1.WalletsRequest.at:type_name -> meridian.v1.ReadAt
-	9,  // 10: meridian.v1.WalletsReply.wallets:type_name -> meridian.v1.Wallet
-	0,  // 11: meridian.v1.Wallet.status:type_name -> meridian.v1.WalletStatus
-	33, // 12: meridian.v1.DrawsRequest.by:type_name -> meridian.v1.Position
-	27, // 13: meridian.v1.DrawsReply.draws:type_name -> meridian.v1.DrawsReply.Draw
-	28, // 14: meridian.v1.LostRecord.draw:type_name -> meridian.v1.LostRecord.Draw
-	33, // 15: meridian.v1.LostRecord.mark:type_name -> meridian.v1.Position
-	29, // 16: meridian.v1.LostRecord.posted_late:type_name -> meridian.v1.LostRecord.PostedLate
-	12, // 17: meridian.v1.LostRecordsRequest.after:type_name -> meridian.v1.LostRecord
-	12, // 18: meridian.v1.LostRecordsReply.records:type_name -> meridian.v1.LostRecord
-	32, // 19: meridian.v1.HoldsRequest.at:type_name -> meridian.v1.ReadAt
-	33, // 20: meridian.v1.HoldsRequest.after:type_name -> meridian.v1.Position
-	17, // 21: meridian.v1.HoldsReply.holds:type_name -> meridian.v1.OpenHold
-	33, // 22: meridian.v1.HoldsReply.next:type_name -> meridian.v1.Position
-	4,  // 23: meridian.v1.OpenHold.hold:type_name -> meridian.v1.Identity
-	3,  // 24: meridian.v1.LineDetails.kind:type_name -> meridian.v1.LineDetails.Kind
-	4,  // 25: meridian.v1.LineDetails.original:type_name -> meridian.v1.Identity
-	1,  // 26: meridian.v1.Remainder.hold_state:type_name -> meridian.v1.HoldState
-	30, // 27: meridian.v1.Remainder.legs:type_name -> meridian.v1.Remainder.Leg
-	20, // 28: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
-	4,  // 29: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
-	20, // 30: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
-	20, // 31: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
-	4,  // 32: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
-	4,  // 33: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
-	0,  // 34: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
-	2,  // 35: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
-	4,  // 36: meridian.v1.DrawsReply.Draw.original:type_name -> meridian.v1.Identity
-	27, // 37: meridian.v1.LostRecord.Draw.draw:type_name -> meridian.v1.DrawsReply.Draw
-	33, // 38: meridian.v1.LostRecord.PostedLate.posted:type_name -> meridian.v1.Position
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	33, // 0: meridian.v1.Identity.id:type_name -> meridian.v1.TransferId
+	33, // 1: meridian.v1.Operation.id:type_name -> meridian.v1.TransferId
+	23, // 2: meridian.v1.Operation.transfer:type_name -> meridian.v1.Operation.Transfer
+	24, // 3: meridian.v1.Operation.hold:type_name -> meridian.v1.Operation.Hold
+	25, // 4: meridian.v1.Operation.capture:type_name -> meridian.v1.Operation.Capture
+	26, // 5: meridian.v1.Operation.void:type_name -> meridian.v1.Operation.Void
+	27, // 6: meridian.v1.Operation.amendment:type_name -> meridian.v1.Operation.Amendment
+	6,  // 7: meridian.v1.RecordedOperation.request:type_name -> meridian.v1.Operation
+	28, // 8: meridian.v1.RecordedOperation.steps:type_name -> meridian.v1.RecordedOperation.Step
+	34, // 9: meridian.v1.WalletsRequest.at:type_name -> meridian.v1.ReadAt
+	11, // 10: meridian.v1.WalletsReply.wallets:type_name -> meridian.v1.Wallet
+	1,  // 11: meridian.v1.Wallet.status:type_name -> meridian.v1.WalletStatus
+	7,  // 12: meridian.v1.Wallet.debit_limit:type_name -> meridian.v1.DebitLimit
+	35, // 13: meridian.v1.DrawsRequest.by:type_name -> meridian.v1.Position
+	29, // 14: meridian.v1.DrawsReply.draws:type_name -> meridian.v1.DrawsReply.Draw
+	30, // 15: meridian.v1.LostRecord.draw:type_name -> meridian.v1.LostRecord.Draw
+	35, // 16: meridian.v1.LostRecord.mark:type_name -> meridian.v1.Position
+	31, // 17: meridian.v1.LostRecord.posted_late:type_name -> meridian.v1.LostRecord.PostedLate
+	14, // 18: meridian.v1.LostRecordsRequest.after:type_name -> meridian.v1.LostRecord
+	14, // 19: meridian.v1.LostRecordsReply.records:type_name -> meridian.v1.LostRecord
+	34, // 20: meridian.v1.HoldsRequest.at:type_name -> meridian.v1.ReadAt
+	35, // 21: meridian.v1.HoldsRequest.after:type_name -> meridian.v1.Position
+	19, // 22: meridian.v1.HoldsReply.holds:type_name -> meridian.v1.OpenHold
+	35, // 23: meridian.v1.HoldsReply.next:type_name -> meridian.v1.Position
+	5,  // 24: meridian.v1.OpenHold.hold:type_name -> meridian.v1.Identity
+	4,  // 25: meridian.v1.LineDetails.kind:type_name -> meridian.v1.LineDetails.Kind
+	5,  // 26: meridian.v1.LineDetails.original:type_name -> meridian.v1.Identity
+	2,  // 27: meridian.v1.Remainder.hold_state:type_name -> meridian.v1.HoldState
+	32, // 28: meridian.v1.Remainder.legs:type_name -> meridian.v1.Remainder.Leg
+	22, // 29: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
+	5,  // 30: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
+	22, // 31: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
+	22, // 32: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
+	5,  // 33: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
+	5,  // 34: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
+	1,  // 35: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
+	7,  // 36: meridian.v1.Operation.Amendment.debit_limit:type_name -> meridian.v1.DebitLimit
+	0,  // 37: meridian.v1.Operation.Amendment.remove_limit:type_name -> meridian.v1.WalletLimit
+	3,  // 38: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
+	5,  // 39: meridian.v1.DrawsReply.Draw.original:type_name -> meridian.v1.Identity
+	29, // 40: meridian.v1.LostRecord.Draw.draw:type_name -> meridian.v1.DrawsReply.Draw
+	35, // 41: meridian.v1.LostRecord.PostedLate.posted:type_name -> meridian.v1.Position
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_operations_proto_init() }
@@ -2414,29 +2607,33 @@ func file_meridian_v1_operations_proto_init() {
 		(*Operation_Void_)(nil),
 		(*Operation_Amendment_)(nil),
 	}
-	file_meridian_v1_operations_proto_msgTypes[2].OneofWrappers = []any{}
-	file_meridian_v1_operations_proto_msgTypes[8].OneofWrappers = []any{
+	file_meridian_v1_operations_proto_msgTypes[3].OneofWrappers = []any{}
+	file_meridian_v1_operations_proto_msgTypes[6].OneofWrappers = []any{}
+	file_meridian_v1_operations_proto_msgTypes[9].OneofWrappers = []any{
 		(*LostRecord_Draw_)(nil),
 		(*LostRecord_Mark)(nil),
 		(*LostRecord_PostedLate_)(nil),
 	}
-	file_meridian_v1_operations_proto_msgTypes[14].OneofWrappers = []any{}
 	file_meridian_v1_operations_proto_msgTypes[15].OneofWrappers = []any{}
-	file_meridian_v1_operations_proto_msgTypes[18].OneofWrappers = []any{
+	file_meridian_v1_operations_proto_msgTypes[16].OneofWrappers = []any{}
+	file_meridian_v1_operations_proto_msgTypes[19].OneofWrappers = []any{
 		(*Operation_Hold_ExpiresAt)(nil),
 		(*Operation_Hold_ExpiresAfterNanos)(nil),
 	}
-	file_meridian_v1_operations_proto_msgTypes[21].OneofWrappers = []any{
+	file_meridian_v1_operations_proto_msgTypes[22].OneofWrappers = []any{
 		(*Operation_Amendment_OverdraftLimit)(nil),
 		(*Operation_Amendment_Status)(nil),
+		(*Operation_Amendment_MaxBalance)(nil),
+		(*Operation_Amendment_DebitLimit)(nil),
+		(*Operation_Amendment_RemoveLimit)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_operations_proto_rawDesc), len(file_meridian_v1_operations_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   27,
+			NumEnums:      5,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

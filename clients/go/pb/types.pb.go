@@ -45,20 +45,26 @@ const (
 	DeclineReason_DECLINE_REASON_FROZEN   DeclineReason = 7
 	// A wallet cannot be closed with money posted or held.
 	DeclineReason_DECLINE_REASON_NOT_EMPTY DeclineReason = 8
+	// The credit would have taken the wallet above its `max_balance`.
+	DeclineReason_DECLINE_REASON_CAP DeclineReason = 9
+	// The debit or hold would have passed the wallet's `debit_limit`.
+	DeclineReason_DECLINE_REASON_LIMIT DeclineReason = 10
 )
 
 // Enum value maps for DeclineReason.
 var (
 	DeclineReason_name = map[int32]string{
-		0: "DECLINE_REASON_UNSPECIFIED",
-		1: "DECLINE_REASON_FUNDS",
-		2: "DECLINE_REASON_DEADLINE",
-		3: "DECLINE_REASON_EXPIRED",
-		4: "DECLINE_REASON_SETTLED",
-		5: "DECLINE_REASON_EXCEEDED",
-		6: "DECLINE_REASON_CLOSED",
-		7: "DECLINE_REASON_FROZEN",
-		8: "DECLINE_REASON_NOT_EMPTY",
+		0:  "DECLINE_REASON_UNSPECIFIED",
+		1:  "DECLINE_REASON_FUNDS",
+		2:  "DECLINE_REASON_DEADLINE",
+		3:  "DECLINE_REASON_EXPIRED",
+		4:  "DECLINE_REASON_SETTLED",
+		5:  "DECLINE_REASON_EXCEEDED",
+		6:  "DECLINE_REASON_CLOSED",
+		7:  "DECLINE_REASON_FROZEN",
+		8:  "DECLINE_REASON_NOT_EMPTY",
+		9:  "DECLINE_REASON_CAP",
+		10: "DECLINE_REASON_LIMIT",
 	}
 	DeclineReason_value = map[string]int32{
 		"DECLINE_REASON_UNSPECIFIED": 0,
@@ -70,6 +76,8 @@ var (
 		"DECLINE_REASON_CLOSED":      6,
 		"DECLINE_REASON_FROZEN":      7,
 		"DECLINE_REASON_NOT_EMPTY":   8,
+		"DECLINE_REASON_CAP":         9,
+		"DECLINE_REASON_LIMIT":       10,
 	}
 )
 
@@ -1344,7 +1352,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x14REASON_BEHIND_CALLER\x10\b\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\x14\x12\x18\n" +
 	"\x14REASON_NOT_FINALIZED\x10\x15\"\t\n" +
-	"\aUnknown*\x8f\x02\n" +
+	"\aUnknown*\xc1\x02\n" +
 	"\rDeclineReason\x12\x1e\n" +
 	"\x1aDECLINE_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14DECLINE_REASON_FUNDS\x10\x01\x12\x1b\n" +
@@ -1354,7 +1362,10 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x17DECLINE_REASON_EXCEEDED\x10\x05\x12\x19\n" +
 	"\x15DECLINE_REASON_CLOSED\x10\x06\x12\x19\n" +
 	"\x15DECLINE_REASON_FROZEN\x10\a\x12\x1c\n" +
-	"\x18DECLINE_REASON_NOT_EMPTY\x10\bB)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
+	"\x18DECLINE_REASON_NOT_EMPTY\x10\b\x12\x16\n" +
+	"\x12DECLINE_REASON_CAP\x10\t\x12\x18\n" +
+	"\x14DECLINE_REASON_LIMIT\x10\n" +
+	"B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
 
 var (
 	file_meridian_v1_types_proto_rawDescOnce sync.Once

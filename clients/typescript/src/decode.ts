@@ -1,16 +1,19 @@
 // From the wire's values to the caller's.
 
-import { STATUSES } from "./encode.js";
+import { LIMITS, STATUSES } from "./encode.js";
 import type * as feed from "./gen/meridian/v1/feed_pb.js";
 import type * as ledger from "./gen/meridian/v1/ledger_pb.js";
 import * as operations from "./gen/meridian/v1/operations_pb.js";
 import * as types from "./gen/meridian/v1/types_pb.js";
 import type {
+  Amendment,
   Commit,
+  DebitLimit,
   Decided,
   Event,
   Identity,
   Leg,
+  Limit,
   LineDetails,
   Operation,
   Posting,
@@ -38,8 +41,21 @@ function statusOf(wire: operations.WalletStatus): Status {
   return (Object.keys(STATUSES) as Status[]).find((it) => STATUSES[it] === wire) ?? "frozen";
 }
 
-export function walletOf({ currency, posted, held, overdraftLimit, status }: operations.Wallet): Wallet {
-  return { currency, posted, held, overdraftLimit, status: statusOf(status) };
+export function walletOf(wire: operations.Wallet): Wallet {
+  const { currency, posted, held, overdraftLimit, maxBalance } = wire;
+  const [status, debitLimit] = [statusOf(wire.status), wire.debitLimit && debitLimitOf(wire.debitLimit)];
+  return { currency, posted, held, overdraftLimit, status, maxBalance, debitLimit };
+}
+
+function debitLimitOf({ amount, windowNanos }: DebitLimit): DebitLimit {
+  return { amount, windowNanos };
+}
+
+function changeOf({ change }: operations.Operation_Amendment): Partial<Amendment> {
+  if (change.case === "status") return { status: statusOf(change.value) };
+  if (change.case === "debitLimit") return { debitLimit: debitLimitOf(change.value) };
+  if (change.case !== "removeLimit") return { [change.case ?? "overdraftLimit"]: change.value };
+  return { removeLimit: (Object.keys(LIMITS) as Limit[]).find((it) => LIMITS[it] === change.value) };
 }
 
 function legOf({ wallet, change }: Leg, currency = ""): Leg {
@@ -71,12 +87,8 @@ function requestOf(wire: operations.Operation): Operation | undefined {
     }
     case "void":
       return { ...write, kind: "void", hold: identityOf(kind.value.hold) };
-    case "amendment": {
-      const { wallet, change } = kind.value;
-      const terms =
-        change.case === "status" ? { status: statusOf(change.value) } : { overdraftLimit: change.value };
-      return { ...write, kind: "amendment", wallet, ...terms };
-    }
+    case "amendment":
+      return { ...write, ...changeOf(kind.value), kind: "amendment", wallet: kind.value.wallet };
     case undefined:
       return undefined;
   }

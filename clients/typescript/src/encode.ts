@@ -6,7 +6,18 @@ import { Invalid } from "./errors.js";
 import type { PeriodSchema } from "./gen/meridian/v1/ledger_pb.js";
 import * as pb from "./gen/meridian/v1/operations_pb.js";
 import { ReadAt_Kind } from "./gen/meridian/v1/types_pb.js";
-import type { Id, Identity, Leg, Operation, Period, ReadAt, Status, Transfer } from "./values.js";
+import type {
+  Amendment,
+  Id,
+  Identity,
+  Leg,
+  Limit,
+  Operation,
+  Period,
+  ReadAt,
+  Status,
+  Transfer,
+} from "./values.js";
 
 const LEGS_MAX = 1000;
 const REFERENCE_BYTES_MAX = 140;
@@ -20,6 +31,11 @@ export const STATUSES: Readonly<Record<Status, pb.WalletStatus>> = {
   "credits-frozen": pb.WalletStatus.CREDITS_FROZEN,
   frozen: pb.WalletStatus.FROZEN,
   closed: pb.WalletStatus.CLOSED,
+};
+
+export const LIMITS: Readonly<Record<Limit, pb.WalletLimit>> = {
+  "max-balance": pb.WalletLimit.MAX_BALANCE,
+  "debit-limit": pb.WalletLimit.DEBIT_LIMIT,
 };
 
 export function malformed(why: string): Invalid {
@@ -156,24 +172,38 @@ function kindOf(it: Operation, legs: Required<Leg>[]): [Kind, usualOwner?: bigin
     }
     case "void":
       return [{ case: "void", value: { hold: identityOf(it.hold) } }, it.hold.owner];
-    case "amendment": {
-      const [name, value] = oneOf({ overdraftLimit: it.overdraftLimit, status: it.status });
-      const change =
-        name === "status"
-          ? { case: name, value: statusOf(value) }
-          : { case: name, value: signed(name, value as bigint) };
-      return [{ case: "amendment", value: { wallet: walletOf(it.wallet), change } }, it.wallet];
-    }
+    case "amendment":
+      return [{ case: "amendment", value: { wallet: walletOf(it.wallet), change: changeOf(it) } }, it.wallet];
     default:
       throw malformed("an operation's kind is transfer, hold, capture, void or amendment");
   }
 }
 
-function statusOf(status: Status | bigint): pb.WalletStatus {
-  if (!Object.hasOwn(STATUSES, String(status))) {
-    throw malformed(`a status is one of: ${Object.keys(STATUSES).join(", ")}`);
-  }
-  return STATUSES[status as Status];
+type Change = MessageInitShape<typeof pb.Operation_AmendmentSchema>["change"];
+
+function changeOf({ overdraftLimit, status, maxBalance, debitLimit, removeLimit }: Amendment): Change {
+  const [name, value] = oneOf<string, unknown>({
+    overdraftLimit,
+    status,
+    maxBalance,
+    debitLimit,
+    removeLimit,
+  });
+  if (name === "overdraftLimit" || name === "maxBalance")
+    return { case: name, value: signed(name, value as bigint) };
+  if (name === "status") return { case: name, value: chosen(name, STATUSES, value) };
+  if (!debitLimit) return { case: "removeLimit", value: chosen(name, LIMITS, value) };
+  const [amount, windowNanos] = [
+    signed("amount", debitLimit.amount),
+    signed("windowNanos", debitLimit.windowNanos),
+  ];
+  return { case: "debitLimit", value: { amount, windowNanos } };
+}
+
+function chosen<V>(what: string, values: Readonly<Record<string, V>>, name: unknown): V {
+  const value = typeof name === "string" && Object.hasOwn(values, name) ? values[name] : undefined;
+  if (value === undefined) throw malformed(`a ${what} is one of: ${Object.keys(values).join(", ")}`);
+  return value;
 }
 
 function oneOf<K extends string, V>(choices: Record<K, V | undefined>): [K, V] {

@@ -78,7 +78,19 @@ export interface Amendment extends Write {
   wallet: bigint;
   overdraftLimit?: bigint;
   status?: Status;
+  /** A credit that would take the posted balance above this is declined. */
+  maxBalance?: bigint;
+  debitLimit?: DebitLimit;
+  removeLimit?: Limit;
 }
+
+/** The most that a wallet's held money and its debits in a rolling window may come to. */
+export interface DebitLimit {
+  amount: bigint;
+  windowNanos: bigint;
+}
+
+export type Limit = "max-balance" | "debit-limit";
 
 export type Operation = Transfer | Hold | Capture | Void | Amendment;
 
@@ -137,6 +149,8 @@ export interface Wallet {
   held: bigint;
   overdraftLimit: bigint;
   status: Status;
+  maxBalance?: bigint;
+  debitLimit?: DebitLimit;
 }
 
 /** It leaves out the undecided transfers, and gives the most that they can take and add. */

@@ -1,8 +1,9 @@
 //! Conversions for holds, refunds, changes of terms and deadlines, and for the reads that show them.
 
 use meridian_model::{
-    Action, Amendment, AskedLeg, Draw, Expiry, Identity, Kind, Leg, LostRecord, OpenHold,
-    Operation, Plan, Position, ReadAt, Step, Transfer, WalletState, WalletStatus,
+    Action, Amendment, AskedLeg, DebitLimit, Draw, Expiry, Identity, Kind, Leg, LostRecord,
+    OpenHold, Operation, Plan, Position, ReadAt, Step, Transfer, WalletLimits, WalletState,
+    WalletStatus,
 };
 use meridian_time::{Span, Timestamp};
 
@@ -48,6 +49,18 @@ fn status_numbered(number: i32) -> Result<WalletStatus, Malformed> {
         .ok_or(Malformed("a wallet's status is missing or unknown"))
 }
 
+impl From<DebitLimit> for pb::DebitLimit {
+    fn from(DebitLimit { amount, window }: DebitLimit) -> Self {
+        Self { amount, window_nanos: window.as_nanos() }
+    }
+}
+
+impl From<pb::DebitLimit> for DebitLimit {
+    fn from(pb::DebitLimit { amount, window_nanos }: pb::DebitLimit) -> Self {
+        Self { amount, window: Span::from_nanos(window_nanos) }
+    }
+}
+
 /// A deadline in seconds would be in 1970, and its decline would use up the id.
 fn instant(nanos: i64) -> Result<Timestamp, BadRequest> {
     let timestamp = Timestamp::from_nanos(nanos);
@@ -86,6 +99,14 @@ impl From<&Kind> for wire::Kind {
                 let change = match amendment {
                     Amendment::OverdraftLimit(limit) => Change::OverdraftLimit(limit),
                     Amendment::Status(it) => Change::Status(pb::WalletStatus::from(it).into()),
+                    Amendment::MaxBalance(Some(cap)) => Change::MaxBalance(cap),
+                    Amendment::DebitLimit(Some(limit)) => Change::DebitLimit(limit.into()),
+                    Amendment::MaxBalance(None) => {
+                        Change::RemoveLimit(pb::WalletLimit::MaxBalance.into())
+                    }
+                    Amendment::DebitLimit(None) => {
+                        Change::RemoveLimit(pb::WalletLimit::DebitLimit.into())
+                    }
                 };
                 Self::Amendment(wire::Amendment { wallet, change: Some(change) })
             }
@@ -129,6 +150,17 @@ impl TryFrom<wire::Kind> for Kind {
                 amendment: match it.change.ok_or(Malformed("an amendment changes nothing"))? {
                     Change::OverdraftLimit(limit) => Amendment::OverdraftLimit(limit),
                     Change::Status(number) => Amendment::Status(status_numbered(number)?),
+                    Change::MaxBalance(cap) => Amendment::MaxBalance(Some(cap)),
+                    Change::DebitLimit(limit) => Amendment::DebitLimit(Some(limit.into())),
+                    Change::RemoveLimit(number) => match pb::WalletLimit::try_from(number) {
+                        Ok(pb::WalletLimit::MaxBalance) => Amendment::MaxBalance(None),
+                        Ok(pb::WalletLimit::DebitLimit) => Amendment::DebitLimit(None),
+                        _ => {
+                            return Err(
+                                Malformed("the limit to remove is missing or unknown").into()
+                            );
+                        }
+                    },
                 },
             },
         })
@@ -239,18 +271,30 @@ pub fn recorded(
 }
 
 impl From<WalletState> for pb::Wallet {
-    fn from(WalletState { currency, posted, held, overdraft_limit, status }: WalletState) -> Self {
+    fn from(
+        WalletState { currency, posted, held, overdraft_limit, status, limits }: WalletState,
+    ) -> Self {
         let (currency, status) = (currency.to_string(), pb::WalletStatus::from(status).into());
-        Self { currency, posted, held, overdraft_limit, status }
+        let (max_balance, debit_limit) = (limits.max_balance, limits.debit_limit.map(Into::into));
+        Self { currency, posted, held, overdraft_limit, status, max_balance, debit_limit }
     }
 }
 
 impl TryFrom<pb::Wallet> for WalletState {
     type Error = Malformed;
     fn try_from(wire: pb::Wallet) -> Result<Self, Malformed> {
-        let pb::Wallet { currency, posted, held, overdraft_limit, status } = wire;
+        let pb::Wallet {
+            currency,
+            posted,
+            held,
+            overdraft_limit,
+            status,
+            max_balance,
+            debit_limit,
+        } = wire;
+        let limits = WalletLimits { max_balance, debit_limit: debit_limit.map(Into::into) };
         let (currency, status) = (recorded_currency(&currency)?, status_numbered(status)?);
-        Ok(Self { currency, posted, held, overdraft_limit, status })
+        Ok(Self { currency, posted, held, overdraft_limit, status, limits })
     }
 }
 

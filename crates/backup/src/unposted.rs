@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use meridian_model::feed::{Event, Kind};
 use meridian_model::{
-    Action, Amendment, Fingerprint, Position, Step, Verdict, WalletId, WalletStatus,
+    Action, Amendment, Fingerprint, Position, Step, Verdict, WalletId, WalletLimits, WalletStatus,
 };
 use meridian_time::Timestamp;
 
@@ -21,6 +21,7 @@ pub struct Unposted {
     /// The overdraft limits that wallets were opened with, other than zero.
     first_limits: HashMap<WalletId, i64>,
     amended: BTreeMap<WalletId, (i64, WalletStatus)>,
+    limits: BTreeMap<WalletId, WalletLimits>,
     last_half_applied: Option<HalfApplied>,
 }
 
@@ -90,10 +91,12 @@ impl Unposted {
 
     fn amend(&mut self, wallet: WalletId, amendment: Amendment) {
         let first = self.first_terms(wallet);
-        let terms = self.amended.entry(wallet).or_insert(first);
+        let (terms, limits) = (self.amended.entry(wallet), self.limits.entry(wallet));
         match amendment {
-            Amendment::OverdraftLimit(limit) => terms.0 = limit,
-            Amendment::Status(status) => terms.1 = status,
+            Amendment::OverdraftLimit(limit) => terms.or_insert(first).0 = limit,
+            Amendment::Status(status) => terms.or_insert(first).1 = status,
+            Amendment::MaxBalance(cap) => limits.or_default().max_balance = cap,
+            Amendment::DebitLimit(limit) => limits.or_default().debit_limit = limit,
         }
     }
 
@@ -109,6 +112,8 @@ impl Unposted {
         let amended = self.amended.iter().filter(|&(&it, &terms)| terms != self.first_terms(it));
         let amended = amended
             .map(|(&it, &(limit, status))| (it, Fingerprint::of_amended(it, limit, status as u8)));
-        held.chain(amended).collect()
+        let limits =
+            self.limits.iter().map(|(&it, &limits)| (it, Fingerprint::of_limits(it, limits)));
+        held.chain(amended).chain(limits).collect()
     }
 }

@@ -48,16 +48,22 @@ fn operation(
     let original =
         first.split_once(':').map(|(owner, id)| Identity { owner: parse(owner), id: parse(id) });
     let amend = |amendment| Kind::Amend { wallet: parse(first), amendment };
-    let kind = match (command, original) {
-        ("freeze", _) => amend(Amendment::Status(WalletStatus::Frozen)),
-        ("limit", _) => amend(Amendment::OverdraftLimit(parse(rest[0]))),
-        ("hold", _) => {
-            Kind::Hold { legs: legs(), expiry: Expiry::After(Span::from_secs(parse(first))) }
-        }
-        ("void", Some(hold)) => Kind::Void { hold },
-        ("capture", Some(hold)) => Kind::Capture { hold, legs: legs(), keeps_rest: false },
-        (_, refunds) => Kind::Transfer { legs: legs(), refunds, is_privileged: false },
-    };
+    let kind =
+        match (command, original) {
+            ("freeze", _) => amend(Amendment::Status(WalletStatus::Frozen)),
+            ("limit", _) => amend(Amendment::OverdraftLimit(parse(rest[0]))),
+            ("cap", _) => amend(Amendment::MaxBalance(rest.first().map(|it| parse(it)))),
+            ("window", _) => amend(Amendment::DebitLimit(rest.first().map(|it| DebitLimit {
+                amount: parse(it),
+                window: Span::from_secs(parse(rest[1])),
+            }))),
+            ("hold", _) => {
+                Kind::Hold { legs: legs(), expiry: Expiry::After(Span::from_secs(parse(first))) }
+            }
+            ("void", Some(hold)) => Kind::Void { hold },
+            ("capture", Some(hold)) => Kind::Capture { hold, legs: legs(), keeps_rest: false },
+            (_, refunds) => Kind::Transfer { legs: legs(), refunds, is_privileged: false },
+        };
     let deadline = (command == "until").then(|| Timestamp::from_nanos(parse(first)));
     Transfer::of_kind(id, None, kind, deadline, "".into())
 }
@@ -138,7 +144,13 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
             let legs = legs.map(|(wallet, by)| Leg { wallet: parse(wallet), change: parse(by) });
             lines.push(result_line(pay(client, parse(id), legs.collect()).await));
         }
-        ["hold" | "capture" | "void" | "refund" | "until" | "freeze" | "limit", id, first, ..] => {
+        [
+            "hold" | "capture" | "void" | "refund" | "until" | "freeze" | "limit" | "cap"
+            | "window",
+            id,
+            first,
+            ..,
+        ] => {
             lines.push(applied(client, operation(words[0], parse(id), first, &words[3..])?).await);
         }
         ["bulk", count, command, id, first, ref rest @ ..] => {
@@ -155,10 +167,17 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
         ["wallets", ref wallets @ ..] => {
             let wallets = Vec::from_iter(wallets.iter().map(|wallet| parse(wallet)));
             for state in client.wallets(&wallets, ReadAt::Strong).await?.wallets {
-                let WalletState { currency, posted, held, overdraft_limit, status } = state;
+                let WalletState { currency, posted, held, overdraft_limit, status, .. } = state;
                 let is_frozen = status == WalletStatus::Frozen;
                 lines.push(format!("{currency} {posted} {held} {overdraft_limit} {is_frozen}"));
             }
+        }
+        ["limits", wallet] => {
+            let limits = client.wallets(&[parse(wallet)], ReadAt::Strong).await?.wallets[0].limits;
+            let (amount, seconds) = limits
+                .debit_limit
+                .map_or((0, 0), |it| (it.amount, it.window.to_duration().as_secs()));
+            lines.push(format!("{} {amount} {seconds}", limits.max_balance.unwrap_or(0)));
         }
         ["holds", wallet] => {
             let line = |OpenHold { hold: Identity { owner, id }, amount, expiry }| {

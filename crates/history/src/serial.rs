@@ -8,7 +8,7 @@ use std::collections::BinaryHeap;
 
 use meridian_model::{
     Amendment, Expiry, Few, HoldState, Identity, Leg, LegRemainder, OpenHold, Reason, Remainder,
-    Terms, WalletId, WalletState, WalletStatus,
+    Terms, WalletId, WalletLimits, WalletState, WalletStatus,
 };
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
@@ -18,6 +18,10 @@ use crate::{Kind, Operation};
 pub trait Wallets {
     fn opened_with(&self, wallet: WalletId) -> Terms;
     fn posted(&self, wallet: WalletId) -> i128;
+    /// Where the balance is in doubt, a cap is judged by the other extreme than funds are.
+    fn posted_for_cap(&self, wallet: WalletId) -> i128 {
+        self.posted(wallet)
+    }
 }
 
 /// A confirmed hold or transfer, and what has been captured or refunded of it.
@@ -86,9 +90,35 @@ pub struct SerialLedger {
     /// As of `now`.
     held: FxHashMap<WalletId, i128>,
     amendments: FxHashMap<WalletId, Vec<(Timestamp, Amendment)>>,
+    /// Of the watched wallets: each debit's timestamp, and the sum of all up to that one.
+    debits: FxHashMap<WalletId, Vec<(Timestamp, i128)>>,
 }
 
 impl SerialLedger {
+    /// A wallet that ever gets a limit on its debits must be watched from the start, since earlier ones count.
+    pub fn watch_debits(&mut self, wallet: WalletId) {
+        self.debits.entry(wallet).or_default();
+    }
+
+    fn debited_after(&self, wallet: WalletId, after: Timestamp) -> i128 {
+        let all = &self.debits[&wallet];
+        let sum_of = |first: &[(_, i128)]| first.last().map_or(0, |it| it.1);
+        sum_of(all) - sum_of(&all[..all.partition_point(|it| it.0 <= after)])
+    }
+
+    pub fn limits_at(&self, wallet: WalletId, at: Timestamp) -> WalletLimits {
+        let all = self.amendments.get(&wallet).map_or(&[][..], Vec::as_slice);
+        let mut limits = WalletLimits::NONE;
+        for &(_, amendment) in all.iter().take_while(|it| it.0 <= at) {
+            match amendment {
+                Amendment::MaxBalance(it) => limits.max_balance = it,
+                Amendment::DebitLimit(it) => limits.debit_limit = it,
+                Amendment::OverdraftLimit(_) | Amendment::Status(_) => {}
+            }
+        }
+        limits
+    }
+
     pub fn advance_to(&mut self, now: Timestamp) {
         self.now = now;
         while let Some(&Reverse((expiry, hold))) = self.expiries.peek()
@@ -118,6 +148,7 @@ impl SerialLedger {
                 _ if limit.is_some() && status.is_some() => break,
                 Amendment::OverdraftLimit(it) => limit = limit.or(Some(it)),
                 Amendment::Status(it) => status = status.or(Some(it)),
+                Amendment::MaxBalance(_) | Amendment::DebitLimit(_) => {}
             }
         }
         (limit.unwrap_or(opened.overdraft_limit), status.unwrap_or_default())
@@ -127,7 +158,7 @@ impl SerialLedger {
     pub fn limits_of(&self, wallet: WalletId) -> impl Iterator<Item = i64> {
         self.amendments.get(&wallet).into_iter().flatten().filter_map(|it| match it.1 {
             Amendment::OverdraftLimit(limit) => Some(limit),
-            Amendment::Status(_) => None,
+            _ => None,
         })
     }
 
@@ -167,7 +198,8 @@ impl SerialLedger {
     ) -> WalletState {
         let held = self.holds_at(wallet, at).iter().map(|hold| hold.amount).sum();
         let (overdraft_limit, status) = self.terms_at(wallet, opened, at);
-        WalletState { currency: opened.currency, posted, held, overdraft_limit, status }
+        let limits = self.limits_at(wallet, at);
+        WalletState { currency: opened.currency, posted, held, overdraft_limit, status, limits }
     }
 
     /// Gives a capture without legs all that is left. Fails if it could not have had any outcome now.
@@ -243,6 +275,21 @@ impl SerialLedger {
             if change < 0 && !is_privileged && !is_capture {
                 let free = wallets.posted(wallet) - self.held(wallet) + i128::from(limit);
                 object(free + i128::from(change) < 0, Reason::Funds, wallet);
+                if let Some(limit) = self.limits_at(wallet, now).debit_limit {
+                    let used = self.debited_after(wallet, now - limit.window) + self.held(wallet);
+                    object(used - i128::from(change) > limit.amount.into(), Reason::Limit, wallet);
+                }
+            }
+            if change > 0
+                && !is_privileged
+                && !matches!(it.kind, Kind::Hold(_))
+                && let Some(cap) = self.limits_at(wallet, now).max_balance
+            {
+                object(
+                    wallets.posted_for_cap(wallet) + i128::from(change) > cap.into(),
+                    Reason::Cap,
+                    wallet,
+                );
             }
             if let Some(original) = original.filter(|_| change < 0 || !is_capture) {
                 let left = if original.has_ended(now) { 0 } else { original.left(wallet, now) };
@@ -292,6 +339,11 @@ impl SerialLedger {
                 self.originals.insert(it.identity, remembered(None));
             }
             Kind::Transfer { .. } | Kind::Capture { .. } | Kind::Void { .. } => {}
+        }
+        for leg in it.legs.iter().filter(|leg| leg.change < 0) {
+            if let Some(debits) = self.debits.get_mut(&leg.wallet) {
+                debits.push((now, debits.last().map_or(0, |it| it.1) - i128::from(leg.change)));
+            }
         }
         &it.legs
     }

@@ -11,7 +11,7 @@ use std::ops::AddAssign;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Terms, WalletId, scatter};
+use crate::{Terms, WalletId, WalletLimits, scatter};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fingerprint {
@@ -66,6 +66,12 @@ impl Fingerprint {
     pub fn of_amended(wallet: WalletId, overdraft_limit: i64, status: u8) -> Self {
         let all = weight(wallet).wrapping_mul(hash([overdraft_limit as u64, status.into()]));
         Self { all, posted: 0 }
+    }
+
+    /// What a cap or a limit on debits adds. With neither, that is nothing.
+    pub fn of_limits(wallet: WalletId, limits: WalletLimits) -> Self {
+        let all = weight(wallet).wrapping_mul(hash(limits.to_words().map(i64::cast_unsigned)));
+        Self { all: if limits == WalletLimits::NONE { 0 } else { all }, posted: 0 }
     }
 }
 

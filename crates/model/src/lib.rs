@@ -21,6 +21,7 @@ mod settings;
 mod small;
 mod topology;
 mod transfer;
+mod wallet_limits;
 mod write_off;
 
 pub use currency::Currency;
@@ -41,4 +42,5 @@ pub use settings::*;
 pub use small::*;
 pub use topology::*;
 pub use transfer::*;
+pub use wallet_limits::*;
 pub use write_off::*;

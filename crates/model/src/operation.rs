@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Span, Timestamp};
 
 use crate::{
-    Currency, Few, Identity, Invalid, Leg, Outcome, Plan, REFERENCE_BYTES_MAX, Reason, Transfer,
-    TransferId, WalletId,
+    Currency, DebitLimit, Few, Identity, Invalid, Leg, Outcome, Plan, REFERENCE_BYTES_MAX, Reason,
+    Transfer, TransferId, WalletId, WalletLimits,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -106,6 +106,25 @@ pub enum Amendment {
     /// A limit below what the wallet owes is taken, and blocks further debits.
     OverdraftLimit(i64),
     Status(WalletStatus),
+    /// A cap below the balance is taken, and blocks further credits.
+    MaxBalance(Option<i64>),
+    /// Debits from before it count too.
+    DebitLimit(Option<DebitLimit>),
+}
+
+impl Amendment {
+    fn check(self) -> Result<(), Invalid> {
+        match self {
+            Self::OverdraftLimit(..0) => Err(Invalid::Terms),
+            Self::OverdraftLimit(_) | Self::Status(_) => Ok(()),
+            Self::MaxBalance(max_balance) => {
+                WalletLimits { max_balance, debit_limit: None }.check()
+            }
+            Self::DebitLimit(debit_limit) => {
+                WalletLimits { max_balance: None, debit_limit }.check()
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -145,25 +164,32 @@ pub struct WalletState {
     pub held: i64,
     pub overdraft_limit: i64,
     pub status: WalletStatus,
+    pub limits: WalletLimits,
 }
 
 impl WalletState {
-    pub const WORDS: usize = 4;
+    pub const WORDS: usize = 4 + WalletLimits::WORDS;
 
     /// In this form it travels between nodes as balances do.
     pub fn to_words(self) -> [i64; Self::WORDS] {
-        let Self { currency: Currency([a, b, c]), posted, held, overdraft_limit, status } = self;
-        [posted, held, overdraft_limit, u32::from_le_bytes([a, b, c, status as u8]).into()]
+        let Self { currency: Currency([a, b, c]), posted, held, overdraft_limit, status, limits } =
+            self;
+        let (rest, [cap, amount, window]) =
+            (u32::from_le_bytes([a, b, c, status as u8]), limits.to_words());
+        [posted, held, overdraft_limit, rest.into(), cap, amount, window]
     }
 
     pub fn all_in(words: &[i64]) -> Vec<Self> {
         words.as_chunks().0.iter().map(Self::from_words).collect()
     }
 
-    fn from_words(&[posted, held, overdraft_limit, rest]: &[i64; Self::WORDS]) -> Self {
+    fn from_words(
+        &[posted, held, overdraft_limit, rest, limits @ ..]: &[i64; Self::WORDS],
+    ) -> Self {
         let [a, b, c, status, ..] = rest.to_le_bytes();
         let status = WalletStatus::ALL[usize::from(status) % WalletStatus::ALL.len()];
-        Self { currency: Currency([a, b, c]), posted, held, overdraft_limit, status }
+        let limits = WalletLimits::from_words(limits);
+        Self { currency: Currency([a, b, c]), posted, held, overdraft_limit, status, limits }
     }
 }
 
@@ -216,8 +242,8 @@ impl Transfer {
             Kind::Hold { expiry: Expiry::After(span), .. } if span <= Span::ZERO => {
                 return Err(Invalid::Expiry);
             }
-            Kind::Amend { amendment: Amendment::OverdraftLimit(..0), .. } => {
-                return Err(Invalid::Terms);
+            Kind::Amend { amendment, .. } if let Err(invalid) = amendment.check() => {
+                return Err(invalid);
             }
             Kind::Amend { wallet, .. } if owner.is_some_and(|owner| owner != wallet) => {
                 return Err(Invalid::WrongOwner { required: wallet });

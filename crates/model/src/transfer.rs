@@ -207,6 +207,10 @@ pub enum Reason {
     Frozen = 7,
     /// A wallet cannot be closed with money posted or held.
     NotEmpty = 8,
+    /// The credit would have taken the wallet above its cap.
+    Cap = 9,
+    /// The debit or hold would have passed the wallet's limit on debits.
+    Limit = 10,
 }
 
 impl Reason {
@@ -221,6 +225,8 @@ impl Reason {
             Self::Closed => "closed",
             Self::Frozen => "frozen",
             Self::NotEmpty => "not-empty",
+            Self::Cap => "cap",
+            Self::Limit => "limit",
         }
     }
 

@@ -13,8 +13,8 @@ use prost_types::{
 
 const PACKAGE: &str = ".meridian.v1.";
 /// Protobuf takes a missing number for zero. But a leg that lacks its wallet must not pay wallet 0.
-const REQUIRED: [&str; 8] =
-    ["id", "hold", "wallet", "change", "owner", "first", "last", "timestamp"];
+const REQUIRED: [&str; 9] =
+    ["amount", "id", "hold", "wallet", "change", "owner", "first", "last", "timestamp"];
 /// These are for Meridian's own programs.
 const HIDDEN: [&str; 2] = ["packed", "new_sources"];
 

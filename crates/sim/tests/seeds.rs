@@ -48,6 +48,8 @@ const RARE_PATHS: &[&str] = &[
     "declined: closed",
     "declined: frozen",
     "declined: not-empty",
+    "declined: cap",
+    "declined: limit",
     "voters_dropped",
     "fell_sick",
     "trials",

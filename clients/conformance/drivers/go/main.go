@@ -67,6 +67,18 @@ func operation(command string, own meridian.ID, first string, rest []string) mer
 	} else if command == "limit" {
 		return meridian.Amendment{ID: own, Wallet: unsigned(first), OverdraftLimit: new(signed(rest[0]))}
 	}
+	if command == "cap" || command == "window" {
+		change := meridian.Amendment{ID: own, Wallet: unsigned(first)}
+		switch len(rest) {
+		case 0:
+			change.RemoveLimit = map[string]meridian.Limit{"cap": meridian.LimitOnBalance, "window": meridian.LimitOnDebits}[command]
+		case 1:
+			change.MaxBalance = new(signed(rest[0]))
+		default:
+			change.DebitLimit = &meridian.DebitLimit{Amount: signed(rest[0]), Window: time.Duration(signed(rest[1])) * time.Second}
+		}
+		return change
+	}
 	var legs []meridian.Leg
 	currencies := map[uint64]string{}
 	for _, leg := range rest {
@@ -112,7 +124,7 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 			transfer.Legs = append(transfer.Legs, meridian.Leg{Wallet: unsigned(wallet), Change: signed(change)})
 		}
 		return [][]any{resultLine(client.Transfer(ctx, transfer))}, nil
-	case "hold", "capture", "void", "refund", "until", "freeze", "limit":
+	case "hold", "capture", "void", "refund", "until", "freeze", "limit", "cap", "window":
 		return [][]any{applied(ctx, client, operation(command, id(args[0]), args[1], args[2:]))}, nil
 	case "bulk":
 		var operations []meridian.Operation
@@ -141,6 +153,13 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 		states, _, err := client.Wallets(ctx, meridian.Strong(), wallets...)
 		for _, w := range states {
 			lines = append(lines, []any{w.Currency, w.Posted, w.Held, w.OverdraftLimit, w.Status == meridian.Frozen})
+		}
+		return lines, err
+	case "limits":
+		states, _, err := client.Wallets(ctx, meridian.Strong(), unsigned(args[0]))
+		for _, w := range states {
+			debits := cmp.Or(w.DebitLimit, &meridian.DebitLimit{})
+			lines = append(lines, []any{*cmp.Or(w.MaxBalance, new(int64)), debits.Amount, debits.Window.Seconds()})
 		}
 		return lines, err
 	case "holds":

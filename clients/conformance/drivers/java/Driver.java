@@ -82,6 +82,12 @@ public final class Driver {
       case "freeze" -> Operation.setStatus(id, parseUnsignedLong(first), Operation.Status.FROZEN);
       case "limit" ->
           Operation.setOverdraftLimit(id, parseUnsignedLong(first), parseLong(rest.get(0)));
+      case "cap" ->
+          Operation.setMaxBalance(
+              id, parseUnsignedLong(first), rest.stream().findFirst().map(Long::parseLong));
+      case "window" ->
+          Operation.setDebitLimit(
+              id, parseUnsignedLong(first), rest.stream().findFirst().map(it -> debitLimit(rest)));
       case "hold" ->
           Operation.hold(Transfer.of(id, legs.toList()), Duration.ofSeconds(parseLong(first)));
       case "until" ->
@@ -91,6 +97,11 @@ public final class Driver {
       case "void" -> Operation.voidHold(id, identity(first));
       default -> Operation.capture(id, identity(first), legs.toList(), false);
     };
+  }
+
+  private static Operation.DebitLimit debitLimit(List<String> words) {
+    var window = Duration.ofSeconds(parseLong(words.get(1)));
+    return new Operation.DebitLimit(parseLong(words.get(0)), window);
   }
 
   private static Operation.Identity identity(String word) {
@@ -156,7 +167,7 @@ public final class Driver {
                 .map(it -> new Leg(parseUnsignedLong(it[0]), parseLong(it[1])));
         lines.add(resultLine(client.transfer(Transfer.of(id(words.get(1)), legs.toList()))));
       }
-      case "hold", "capture", "void", "refund", "until", "freeze", "limit" -> {
+      case "hold", "capture", "void", "refund", "until", "freeze", "limit", "cap", "window" -> {
         var rest = words.subList(3, words.size());
         lines.add(applied(client, operation(words.get(0), id(words.get(1)), words.get(2), rest)));
       }
@@ -192,6 +203,12 @@ public final class Driver {
           String amounts = it.posted() + " " + it.held() + " " + it.overdraftLimit();
           lines.add(it.currency() + " " + amounts + " " + (it.status() == Operation.Status.FROZEN));
         }
+      }
+      case "limits" -> {
+        var wallets = List.of(parseUnsignedLong(words.get(1)));
+        var found = client.wallets(wallets, ReadAt.STRONG).join().wallets().get(0);
+        var debits = found.debitLimit().map(it -> it.amount() + " " + it.window().toSeconds());
+        lines.add(found.maxBalance().orElse(0L) + " " + debits.orElse("0 0"));
       }
       case "holds" -> {
         for (var it : client.holds(parseUnsignedLong(words.get(1)), ReadAt.STRONG).join()) {

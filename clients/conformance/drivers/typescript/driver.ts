@@ -32,6 +32,14 @@ function operationOf(command: string, id: bigint, first: string, rest: string[])
   if (command === "limit") {
     return { kind: "amendment", id, wallet: BigInt(first), overdraftLimit: BigInt(rest.join()) };
   }
+  if (command === "cap" || command === "window") {
+    const change: meridian.Amendment = { kind: "amendment", id, wallet: BigInt(first) };
+    const [amount, seconds] = rest.map(BigInt);
+    if (amount === undefined) change.removeLimit = command === "cap" ? "max-balance" : "debit-limit";
+    else if (seconds === undefined) change.maxBalance = amount;
+    else change.debitLimit = { amount, windowNanos: seconds * 10n ** 9n };
+    return change;
+  }
   const legs = rest.map(legOf);
   if (command === "hold") return { kind: "hold", id, legs, expiresAfterNanos: BigInt(first) * 10n ** 9n };
   if (command === "until") return { id, legs, validUntil: BigInt(first) };
@@ -98,6 +106,12 @@ async function run([command = "", ...words]: string[]): Promise<Line[]> {
         it.held,
         it.overdraftLimit,
         it.status === "frozen",
+      ]);
+    case "limits":
+      return (await client.wallets(numbers(0))).values.map(({ maxBalance, debitLimit }) => [
+        maxBalance ?? 0,
+        debitLimit?.amount ?? 0,
+        (debitLimit?.windowNanos ?? 0n) / 10n ** 9n,
       ]);
     case "holds":
       return listed(client.holds(number(0)), (it) => [it.hold.owner, it.hold.id, it.amount, it.expiresAt]);

@@ -9,9 +9,11 @@ from meridian._values import (
     Amendment,
     Capture,
     Commit,
+    DebitLimit,
     Details,
     Hold,
     Identity,
+    Limit,
     OpenHold,
     Operation,
     Status,
@@ -30,6 +32,11 @@ _STATUSES: dict[Status, pb.WalletStatus] = {
     "closed": pb.WALLET_STATUS_CLOSED,
 }
 _STATUS_NAMES = {number: name for name, number in _STATUSES.items()}
+_LIMITS: dict[Limit, pb.WalletLimit] = {
+    "max-balance": pb.WALLET_LIMIT_MAX_BALANCE,
+    "debit-limit": pb.WALLET_LIMIT_DEBIT_LIMIT,
+}
+_LIMIT_NAMES = {number: name for name, number in _LIMITS.items()}
 _MICROSECOND = timedelta(microseconds=1)
 
 
@@ -102,13 +109,37 @@ def encode(it: Operation) -> pb.Operation:
             wire.void.hold.CopyFrom(_identity(it.hold))
         case Amendment():
             wire.owner = wire.amendment.wallet = it.wallet
-            if it.status is None and it.overdraft_limit is not None:
-                wire.amendment.overdraft_limit = it.overdraft_limit
-            elif it.status in _STATUSES and it.overdraft_limit is None:
-                wire.amendment.status = _STATUSES[it.status]
-            else:
-                raise ValueError(f"give either an overdraft_limit, or a status of {[*_STATUSES]}")
+            _encode_change(it, wire.amendment)
     return wire
+
+
+def _encode_change(it: Amendment, wire: pb.Operation.Amendment) -> None:
+    changes = it.overdraft_limit, it.status, it.max_balance, it.debit_limit, it.remove_limit
+    if sum(change is not None for change in changes) != 1:
+        raise ValueError("an amendment changes exactly one of a wallet's terms")
+    if it.overdraft_limit is not None:
+        wire.overdraft_limit = it.overdraft_limit
+    elif it.max_balance is not None:
+        wire.max_balance = it.max_balance
+    elif it.debit_limit is not None:
+        amount, window = it.debit_limit
+        wire.debit_limit.CopyFrom(pb.DebitLimit(amount=amount, window_nanos=_nanos(window)))
+    elif it.status in _STATUSES:
+        wire.status = _STATUSES[it.status]
+    elif it.remove_limit in _LIMITS:
+        wire.remove_limit = _LIMITS[it.remove_limit]
+    else:
+        raise ValueError(f"a status is one of {[*_STATUSES]}, and a limit one of {[*_LIMITS]}")
+
+
+def _decode_limits(wire: pb.Operation.Amendment | pb.Wallet) -> dict[str, Any]:
+    limits: dict[str, Any] = {}
+    if wire.HasField("max_balance"):
+        limits["max_balance"] = wire.max_balance
+    if wire.HasField("debit_limit"):
+        limit = wire.debit_limit
+        limits["debit_limit"] = DebitLimit(limit.amount, _ExactLength(limit.window_nanos))
+    return limits
 
 
 def _decode_request(wire: pb.Operation) -> Operation:
@@ -132,9 +163,17 @@ def _decode_request(wire: pb.Operation) -> Operation:
         case "void":
             return Void(hold=_wire.decode_identity(wire.void.hold), owner=wire.owner, **common)
         case "amendment":
-            status = _STATUS_NAMES.get(wire.amendment.status)
-            limit = None if status else wire.amendment.overdraft_limit
-            return Amendment(wallet=wire.owner, overdraft_limit=limit, status=status, **common)
+            change = wire.amendment
+            return Amendment(
+                wallet=wire.owner,
+                overdraft_limit=change.overdraft_limit
+                if change.HasField("overdraft_limit")
+                else None,
+                status=_STATUS_NAMES.get(change.status),
+                remove_limit=_LIMIT_NAMES.get(change.remove_limit),
+                **_decode_limits(change),
+                **common,
+            )
     transfer = wire.transfer
     refunds = _wire.decode_identity(transfer.refunds) if transfer.HasField("refunds") else None
     return Transfer(
@@ -159,7 +198,8 @@ def decode_commit(wire: ledger.Commit) -> Commit:
 
 def decode_wallet(wire: pb.Wallet) -> Wallet:
     status = _STATUS_NAMES.get(wire.status, cast(Status, str(wire.status)))
-    return Wallet(wire.currency, wire.posted, wire.held, wire.overdraft_limit, status)
+    limits = _decode_limits(wire)
+    return Wallet(wire.currency, wire.posted, wire.held, wire.overdraft_limit, status, **limits)
 
 
 def decode_open_hold(wire: pb.OpenHold) -> OpenHold:

@@ -102,9 +102,19 @@ class Void:
 Status: TypeAlias = Literal["open", "debits-frozen", "credits-frozen", "frozen", "closed"]
 
 
+class DebitLimit(NamedTuple):
+    """The most that a wallet's held money and its debits in a rolling window may come to."""
+
+    amount: int
+    window: timedelta
+
+
+Limit: TypeAlias = Literal["max-balance", "debit-limit"]
+
+
 @dataclass(frozen=True, slots=True)
 class Amendment:
-    """Changes either the overdraft limit or the status of a wallet, which is its owner."""
+    """Changes one of the terms of a wallet, which is its owner."""
 
     id: int
     wallet: int
@@ -112,6 +122,9 @@ class Amendment:
     status: Status | None = None
     reference: str = ""
     valid_until: int | datetime | None = None
+    max_balance: int | None = None
+    debit_limit: DebitLimit | None = None
+    remove_limit: Limit | None = None
 
 
 Operation: TypeAlias = Transfer | Hold | Capture | Void | Amendment
@@ -137,6 +150,8 @@ class Wallet:
     held: int
     overdraft_limit: int
     status: Status
+    max_balance: int | None = None
+    debit_limit: DebitLimit | None = None
 
 
 @dataclass(frozen=True, slots=True)

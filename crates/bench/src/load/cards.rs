@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_history::{Deadline, Kind, Operation};
-use meridian_model::{Amendment, Expiry, Few, Leg, TransferId, WalletStatus};
+use meridian_model::{Amendment, DebitLimit, Expiry, Few, Leg, TransferId, WalletStatus};
 use meridian_time::Span;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -66,7 +66,14 @@ impl Cards {
             Operation::new(id, Kind::Amend { wallet: legs[0].wallet, amendment }, Few::default())
         };
         let lasts = Span::from_micros(random.random_range(1..RACE_US) as i64);
-        let mut first = match random.random_range(0..20) {
+        let mut first = match random.random_range(0..22) {
+            20 => {
+                amend(Amendment::MaxBalance(random.random_bool(0.5).then(|| 20 * legs[1].change)))
+            }
+            21 => {
+                let limit = DebitLimit { amount: 3 * legs[1].change, window: lasts * 20 };
+                amend(Amendment::DebitLimit(random.random_bool(0.5).then_some(limit)))
+            }
             0 => amend(Amendment::OverdraftLimit(random.random_range(0..50))),
             1 => amend(Amendment::Status(WalletStatus::ALL[random.random_range(0..3)])),
             2..5 => amend(Amendment::Status(WalletStatus::Open)),

@@ -8,6 +8,7 @@ use meridian_model::{
 use serde::Serialize;
 
 use super::json::Id;
+use super::limits::{Cap, spell_debit_limit};
 use super::times::date;
 
 type Changes = Vec<(WalletId, i64)>;
@@ -54,6 +55,10 @@ struct Details {
     overdraft: Option<i64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     status: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_balance: Option<Cap>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    debit_limit: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     valid_until: Option<String>,
 }
@@ -127,6 +132,12 @@ impl Details {
             Kind::Amend { amendment: Amendment::Status(status), .. } => {
                 Self { status: Some(status.name()), ..of("terms") }
             }
+            Kind::Amend { amendment: Amendment::MaxBalance(cap), .. } => {
+                Self { max_balance: Some(cap.into()), ..of("terms") }
+            }
+            Kind::Amend { amendment: Amendment::DebitLimit(limit), .. } => {
+                Self { debit_limit: Some(spell_debit_limit(limit)), ..of("terms") }
+            }
         }
     }
 }
@@ -157,6 +168,7 @@ impl Details {
             write!(f, ", held {wallet}:{change:+}")?;
         }
         let overdraft = self.overdraft.map(|limit| limit.to_string());
+        let max_balance = self.max_balance.as_ref().map(Cap::to_string);
         let facts = [
             ("of hold", self.hold.as_deref()),
             ("refunds", self.refunds.as_deref()),
@@ -164,6 +176,8 @@ impl Details {
             ("expires after", self.expires_after.as_deref()),
             ("overdraft", overdraft.as_deref()),
             ("status", self.status),
+            ("max balance", max_balance.as_deref()),
+            ("debit limit", self.debit_limit.as_deref()),
             ("valid until", self.valid_until.as_deref()),
         ];
         let mut facts = facts.into_iter().filter_map(|(name, value)| Some((name, value?)));

@@ -10,6 +10,7 @@ mod finance;
 pub mod half_applied;
 mod import;
 mod json;
+mod limits;
 mod list;
 mod open;
 mod pay;

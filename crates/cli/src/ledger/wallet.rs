@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::Session;
 use super::json::{Id, ts_and_time};
+use super::limits::{parse_debit_limit, parse_max_balance, spell_debit_limit};
 use super::list::Listing;
 use super::times::{self, Moment, date, read_at};
 use super::write::Write;
@@ -31,7 +32,7 @@ enum Command {
     Show(Show),
     /// List a wallet's open holds, soonest to expire first.
     Holds(Holds),
-    /// Change a wallet's overdraft limit, or freeze or unfreeze it.
+    /// Change one of a wallet's limits, or freeze or unfreeze it.
     Set(Set),
     /// Close a wallet for good. It must have nothing posted or held.
     Close(Change),
@@ -77,6 +78,12 @@ struct Set {
     /// How far below zero it may go. A limit below what it owes blocks further debits.
     #[arg(long, value_name = "AMOUNT", group = "amendment", allow_negative_numbers = true)]
     overdraft: Option<i64>,
+    /// Decline the credits that would take its balance above this. `none` removes the cap.
+    #[arg(long, value_name = "AMOUNT", group = "amendment", allow_negative_numbers = true, value_parser = parse_max_balance)]
+    max_balance: Option<Amendment>,
+    /// Decline the debits and holds that would pass this in a rolling window, such as 50000/24h. `none` removes the limit.
+    #[arg(long, value_name = "AMOUNT/WINDOW", group = "amendment", value_parser = parse_debit_limit)]
+    debit_limit: Option<Amendment>,
     /// Decline its debits, its credits or both. Voids and privileged postings still pass.
     #[arg(long, group = "amendment", ignore_case = true)]
     freeze: Option<Freeze>,
@@ -96,7 +103,7 @@ impl Set {
             (_, Some(Freeze::All)) => Amendment::Status(WalletStatus::Frozen),
             (None, None) => Amendment::Status(WalletStatus::Open),
         };
-        self.change.send(session, amendment).await
+        self.change.send(session, self.max_balance.or(self.debit_limit).unwrap_or(amendment)).await
     }
 }
 
@@ -119,6 +126,10 @@ struct WalletRow {
     held: i64,
     overdraft: i64,
     status: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_balance: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    debit_limit: Option<String>,
 }
 
 impl WalletRow {
@@ -130,6 +141,8 @@ impl WalletRow {
             held: state.held,
             overdraft: state.overdraft_limit,
             status: state.status.name(),
+            max_balance: state.limits.max_balance,
+            debit_limit: state.limits.debit_limit.map(Some).map(spell_debit_limit),
         }
     }
 
@@ -137,7 +150,11 @@ impl WalletRow {
         let [balance, held, overdraft] =
             [self.balance, self.held, self.overdraft].map(|amount| amount.to_string());
         let wallet = self.wallet.to_string();
-        [wallet, self.currency.clone(), balance, held, overdraft, self.status.into()]
+        let cap = self.max_balance.map(|cap| format!(", max balance {cap}"));
+        let limit = self.debit_limit.as_ref().map(|limit| format!(", debit limit {limit}"));
+        let status =
+            [self.status.into(), cap.unwrap_or_default(), limit.unwrap_or_default()].concat();
+        [wallet, self.currency.clone(), balance, held, overdraft, status]
     }
 }
 

@@ -92,6 +92,10 @@ pub fn why_declined(wallet: WalletId, reason: Option<Reason>) -> String {
         Some(Reason::Closed) => format!("wallet {wallet} was closed"),
         Some(Reason::Frozen) => format!("wallet {wallet} was frozen"),
         Some(Reason::NotEmpty) => format!("wallet {wallet} had money posted or held"),
+        Some(Reason::Cap) => format!("it would have taken wallet {wallet} above its cap"),
+        Some(Reason::Limit) => {
+            format!("it would have passed the limit on debits of wallet {wallet}")
+        }
         None => format!("wallet {wallet} did not allow it"),
     }
 }

@@ -324,3 +324,32 @@ fn a_line_has_its_details_and_a_lookup_its_remainder_only_when_asked() {
     );
     assert_eq!(left(""), Value::Null);
 }
+
+#[test]
+fn limits_are_set_read_and_named_in_declines() {
+    let cluster = Cluster::start();
+    cluster.open(2, 100);
+    let [caller, ..] = Caller::all(&cluster);
+    let amend = |id: &str, key: &str, value: Value| {
+        let body = json!({ "id": id, "amendment": { "wallet": "1", key: value } });
+        caller.text("/v1/operations", Some(&body.to_string()), &[]).0
+    };
+    let limit = json!({ "amount": "5", "window_nanos": "60000000000" });
+    assert_eq!(amend("1", "debit_limit", json!({ "window_nanos": "1" })), 400);
+    assert_eq!(
+        [amend("1", "debit_limit", limit.clone()), amend("2", "max_balance", json!("105"))],
+        [200; 2]
+    );
+    let wallet = caller.get("/v1/wallets?wallets=1")["wallets"][0].clone();
+    assert_eq!([&wallet["debit_limit"], &wallet["max_balance"]], [&limit, &json!("105")]);
+    for (from, to, reason) in [(1, 2, "limit"), (2, 1, "cap")] {
+        let body = json!({ "id": "3", "legs": legs(from, to, 6) }).to_string();
+        let (code, said) = caller.text("/v1/transfers", Some(&body), &[]);
+        assert_eq!(
+            (code, &serde_json::from_str::<Value>(&said).unwrap()["reason"]),
+            (402, &json!(reason))
+        );
+    }
+    assert_eq!(amend("4", "remove_limit", json!("max-balance")), 200);
+    assert_eq!(caller.get("/v1/wallets?wallets=1")["wallets"][0]["max_balance"], Value::Null);
+}

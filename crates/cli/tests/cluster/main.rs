@@ -81,5 +81,6 @@ mod torn_draws;
 mod truthful;
 mod unary;
 mod upgrade;
+mod wallet_limits;
 mod write_off;
 mod written_off;

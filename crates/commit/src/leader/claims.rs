@@ -158,6 +158,7 @@ impl<B: Book> Leader<'_, B> {
         Horizon {
             lately: self.leadership.floor - starving * 2,
             overdue: overdue.max(self.leadership.escrow.rung),
+            floor: self.leadership.floor,
         }
     }
 

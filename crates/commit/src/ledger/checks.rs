@@ -73,8 +73,9 @@ impl<'a> Legs<'a> {
 
 #[test]
 fn a_posting_may_reach_either_limit_and_not_pass_it() {
-    let (currency, status) = (meridian_model::Currency(*b"EUR"), Default::default());
-    let wallet = |posted| WalletState { currency, posted, held: 0, overdraft_limit: 5, status };
+    let (currency, (status, limits)) = (meridian_model::Currency(*b"EUR"), Default::default());
+    let wallet =
+        |posted| WalletState { currency, posted, held: 0, overdraft_limit: 5, status, limits };
     let broken = |balance, change| broken_by_posting(wallet(balance), change);
     assert_eq!([broken(1, -6), broken(1, -7)], [None, Some(Rule::NoOverdraft)]);
     assert_eq!([broken(1, i64::MAX - 1), broken(1, i64::MAX)], [None, Some(Rule::NoOverflow)]);

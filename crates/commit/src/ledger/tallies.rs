@@ -98,9 +98,10 @@ impl<B: Book> Ledger<B> {
         let end = self.book.add_up(slots.start..end, at, totals)?;
         for &slot in tallied.range(..end) {
             let account @ Account { wallet, terms, .. } = self.book.account(slot);
-            let WalletState { held, overdraft_limit, status, .. } =
+            let WalletState { held, overdraft_limit, status, limits, .. } =
                 account.state(self.amendments_at(slot, at)?, self.held_at(slot, at)?);
             let mut fingerprint = Fingerprint::of_held(wallet, held);
+            fingerprint += Fingerprint::of_limits(wallet, limits);
             if (overdraft_limit, status) != (terms.overdraft_limit, WalletStatus::Open) {
                 fingerprint += Fingerprint::of_amended(wallet, overdraft_limit, status as u8);
             }

@@ -3,13 +3,14 @@
 
 use std::hash::BuildHasher;
 
-use meridian_model::{Few, Identity, Leg};
+use meridian_model::{Amendment, Few, Identity, Leg, WalletId};
 use meridian_time::Monotonic;
+use rayon::iter::Either;
 use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::{Domain, Lines, Place, Promise, Report};
-use crate::{Answer, Op, Operation, Record};
+use crate::{Answer, Kind, Op, Operation, Record};
 
 #[derive(Default)]
 pub(super) struct Transfers {
@@ -21,6 +22,8 @@ pub(super) struct Transfers {
     pub undecided_operations: Vec<Operation>,
     /// The holds and transfers that others name.
     pub originals: FxHashSet<Identity>,
+    /// The wallets that are given a limit on their debits.
+    pub limited: FxHashSet<WalletId>,
 }
 
 /// A transfer that may take effect at any time after one of its requests, or never.
@@ -64,8 +67,16 @@ pub(super) fn resolve(lines: &Lines, report: &mut Report) -> Transfers {
         })
         .count() as u64;
 
-    let originals = lines.all().filter_map(|(.., record)| record.op.original()).collect();
-    let mut transfers = Transfers { originals, ..Transfers::default() };
+    let named = |(.., record): (_, _, Record)| match record.op {
+        Op::Apply(it)
+            if let Kind::Amend { wallet, amendment: Amendment::DebitLimit(_) } = it.kind =>
+        {
+            Some(Either::Right(wallet))
+        }
+        op => op.original().map(Either::Left),
+    };
+    let (originals, limited) = lines.all().filter_map(named).collect();
+    let mut transfers = Transfers { originals, limited, ..Transfers::default() };
     for alike in keys.chunk_by(|a, b| a.0 >> 1 == b.0 >> 1) {
         if matches!(alike, [(key, _)] if key & 1 == 1) {
             continue;

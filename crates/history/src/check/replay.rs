@@ -50,6 +50,7 @@ fn replay<'a>(
         total: setup.total.unwrap_or(i128::from(setup.wallets) * i128::from(setup.balance)),
         wrong_reads: 0,
     };
+    transfers.limited.iter().for_each(|&wallet| replay.serial.watch_debits(wallet));
     let (mut rest, mut block) = (events, Vec::new());
     while let Some(last) = rest.get(BLOCK_EVENTS).or(rest.last()) {
         let (now, later) = rest.split_at(rest.iter().take_while(|it| it.ts <= last.ts).count());
@@ -87,6 +88,8 @@ struct Unclear {
     wallets: FxHashSet<WalletId>,
     /// Holds and transfers of which it is not known what is left.
     originals: FxHashSet<Identity>,
+    /// The wallets that an undecided transfer may have debited, at any time.
+    payers: FxHashSet<WalletId>,
 }
 
 impl Unclear {
@@ -94,6 +97,8 @@ impl Unclear {
         let mut unclear = Self::default();
         transfers.undecided_operations.iter().for_each(|operation| unclear.add(operation));
         unclear.originals.extend(transfers.undecided.iter().map(|transfer| transfer.identity));
+        let legs = transfers.undecided.iter().flat_map(|transfer| transfer.legs.iter());
+        unclear.payers.extend(legs.filter(|leg| leg.change < 0).map(|leg| leg.wallet));
         unclear
     }
 
@@ -124,6 +129,10 @@ impl Wallets for Extreme<'_> {
         let (lowest, highest) = self.replay.doubts.range(wallet).into_inner();
         i128::from(self.replay.balances.get(wallet))
             + if self.is_highest { highest } else { lowest }
+    }
+
+    fn posted_for_cap(&self, wallet: WalletId) -> i128 {
+        Self { is_highest: !self.is_highest, ..*self }.posted(wallet)
     }
 }
 
@@ -265,11 +274,22 @@ impl Replay<'_, '_> {
         objections: &[(Reason, WalletId)],
         record: &Record,
     ) {
+        let ts = record.answer.timestamp().expect("a decline has one");
         let is_elsewhere = |wallet| !self.lines.judges(wallet);
         let is_judged_elsewhere = match (reason, operation.kind) {
             (Reason::Funds, _) => {
                 operation.legs.iter().any(|leg| leg.change < 0 && is_elsewhere(leg.wallet))
             }
+            (Reason::Cap, _) => {
+                operation.legs.iter().any(|leg| leg.change > 0 && is_elsewhere(leg.wallet))
+            }
+            // The replay may lack some debits, which can only have made a decline more right.
+            (Reason::Limit, _) => operation.legs.iter().filter(|leg| leg.change < 0).any(|leg| {
+                let may_lack =
+                    self.lines.setup.since.is_some() || self.unclear.payers.contains(&leg.wallet);
+                is_elsewhere(leg.wallet)
+                    || may_lack && self.serial.limits_at(leg.wallet, ts).debit_limit.is_some()
+            }),
             (Reason::NotEmpty, Kind::Amend { wallet, .. }) => is_elsewhere(wallet),
             _ => false,
         };

@@ -6,7 +6,8 @@
 use std::borrow::Cow;
 
 use meridian_model::{
-    Amendment, Expiry, Few, Identity, Leg, Reason, TransferId, WalletId, WalletState, WalletStatus,
+    Amendment, DebitLimit, Expiry, Few, Identity, Leg, Reason, TransferId, WalletId, WalletState,
+    WalletStatus,
 };
 use meridian_time::{Monotonic, Span, Timestamp};
 use serde::Deserialize;
@@ -42,6 +43,10 @@ pub(super) struct Line<'a> {
     valid_until_us: Option<u64>,
     wallet: Option<WalletId>,
     overdraft: Option<i64>,
+    /// These two are -1 to remove the limit.
+    max_balance: Option<i64>,
+    debit_limit: Option<i64>,
+    window_ns: Option<i64>,
     /// Other tools have their own uses for these two names, so they are read only where we have one.
     status: Option<&'a RawValue>,
     reason: Option<&'a RawValue>,
@@ -111,6 +116,27 @@ impl Line<'_> {
         }
     }
 
+    fn amendment(&self) -> Result<Amendment, String> {
+        Ok(match (self.overdraft, self.status, self.max_balance, self.debit_limit) {
+            (Some(limit), None, None, None) => Amendment::OverdraftLimit(limit),
+            (None, Some(status), None, None) => Amendment::Status(status_of(status)?),
+            (None, None, Some(cap), None) => Amendment::MaxBalance((cap != -1).then_some(cap)),
+            (None, None, None, Some(-1)) => Amendment::DebitLimit(None),
+            (None, None, None, Some(amount)) => {
+                let window = Span::from_nanos(need(self.window_ns, "window_ns")?);
+                if !(Span::NANOSECOND..=DebitLimit::WINDOW_MAX).contains(&window) {
+                    return Err("`window_ns` must be above zero, and at most 366 days".into());
+                }
+                Amendment::DebitLimit(Some(DebitLimit { amount, window }))
+            }
+            _ => {
+                return Err(
+                    "give one of `overdraft`, `status`, `max_balance` and `debit_limit`".into()
+                );
+            }
+        })
+    }
+
     fn kind(&self) -> Result<Kind, String> {
         let hold = || identity_of(need(self.hold, "hold")?);
         Ok(match &*self.op {
@@ -127,14 +153,9 @@ impl Line<'_> {
             }),
             "capture" => Kind::Capture { hold: hold()?, keeps_rest: self.keep == Some(true) },
             "void" => Kind::Void { hold: hold()? },
-            "terms" => Kind::Amend {
-                wallet: need(self.wallet, "wallet")?,
-                amendment: match (self.overdraft, self.status) {
-                    (Some(limit), None) => Amendment::OverdraftLimit(limit),
-                    (None, Some(status)) => Amendment::Status(status_of(status)?),
-                    _ => return Err("give either `overdraft` or `status`".into()),
-                },
-            },
+            "terms" => {
+                Kind::Amend { wallet: need(self.wallet, "wallet")?, amendment: self.amendment()? }
+            }
             other => {
                 return Err(format!(
                     "`op` is {other:?}, not setup, transfer, hold, capture, void, terms, read, wallets, \
@@ -174,7 +195,8 @@ impl Line<'_> {
             posted.iter().zip(held).zip(limits).zip(need(self.statuses.as_ref(), "statuses")?);
         let states = columns.map(|(((&posted, &held), &overdraft_limit), status)| {
             let status = status_of(status)?;
-            Ok(WalletState { currency: Setup::CURRENCY, posted, held, overdraft_limit, status })
+            let (currency, limits) = (Setup::CURRENCY, Default::default());
+            Ok(WalletState { currency, posted, held, overdraft_limit, status, limits })
         });
         states.collect()
     }
@@ -272,6 +294,13 @@ fn write_operation(Operation { identity, kind, legs, deadline }: &Operation, out
             match amendment {
                 Amendment::OverdraftLimit(limit) => number(out, ",\"overdraft\":", limit),
                 Amendment::Status(status) => out.extend([",\"status\":\"", status.name(), "\""]),
+                Amendment::MaxBalance(cap) => number(out, ",\"max_balance\":", cap.unwrap_or(-1)),
+                Amendment::DebitLimit(limit) => {
+                    number(out, ",\"debit_limit\":", limit.map_or(-1, |it| it.amount));
+                    limit
+                        .iter()
+                        .for_each(|it| number(out, ",\"window_ns\":", it.window.as_nanos()));
+                }
             }
         }
         Kind::Transfer { .. } | Kind::Capture { .. } | Kind::Void { .. } => {}

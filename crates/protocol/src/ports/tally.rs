@@ -8,7 +8,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use meridian_model::{Amendment, Identity, Position, TransferId, WalletId, WalletStatus};
+use meridian_model::{
+    Amendment, Identity, Position, TransferId, WalletId, WalletLimits, WalletStatus,
+};
 use meridian_time::Timestamp;
 
 use super::{Slot, hash_words};
@@ -51,6 +53,9 @@ const STATUS: u64 = 5 << 32;
 const DRAW: u64 = 6 << 32;
 const NOTED: u64 = 7 << 32;
 const NOTED_BY: u64 = 8 << 32;
+const MAX_BALANCE: u64 = 60 << 32;
+const DEBIT_LIMIT: u64 = 61 << 32;
+const AMENDED: [u64; 4] = [LIMIT, STATUS, MAX_BALANCE, DEBIT_LIMIT];
 
 const EVER: Timestamp = Timestamp::from_nanos(i64::MIN);
 
@@ -126,12 +131,19 @@ impl Tally {
             ],
             Self::Expiring { expiry, slot } => first(&[EXPIRING, word(expiry), slot.into()]),
             Self::Amended { slot, at, amendment } => {
-                let (family, value) = match amendment {
-                    Amendment::OverdraftLimit(limit) => (LIMIT, limit as u64),
-                    Amendment::Status(status) => (STATUS, status as u64),
+                let words =
+                    |max_balance, debit_limit| WalletLimits { max_balance, debit_limit }.to_words();
+                let (family, [one, two]) = match amendment {
+                    Amendment::OverdraftLimit(limit) => (LIMIT, [limit, 0]),
+                    Amendment::Status(status) => (STATUS, [status as i64, 0]),
+                    Amendment::MaxBalance(cap) => (MAX_BALANCE, [words(cap, None)[0], 0]),
+                    Amendment::DebitLimit(limit) => {
+                        let [_, limit @ ..] = words(None, limit);
+                        (DEBIT_LIMIT, limit)
+                    }
                 };
                 // The newest comes first.
-                first(&[family + u64::from(slot), !word(at), value])
+                first(&[family + u64::from(slot), !word(at), one as u64, two as u64])
             }
         }
     }
@@ -139,6 +151,7 @@ impl Tally {
     pub fn of([head, a, b, c, d, e]: TallyKey) -> Option<Self> {
         let slot = head as Slot;
         let amended = |amendment| Self::Amended { slot, at: timestamp(!a), amendment };
+        let limits = || WalletLimits::from_words([b, b, c].map(u64::cast_signed));
         Some(match head - u64::from(slot) {
             DRAWN if e == 1 => Self::Ended { hold: identity(a, b, c) },
             DRAWN => Self::Drawn { original: identity(a, b, c), wallet: d },
@@ -158,6 +171,8 @@ impl Tally {
             EXPIRING => Self::Expiring { expiry: timestamp(a), slot: b as Slot },
             LIMIT => amended(Amendment::OverdraftLimit(b as i64)),
             STATUS => amended(Amendment::Status(*WalletStatus::ALL.get(b as usize)?)),
+            MAX_BALANCE => amended(Amendment::MaxBalance(limits().max_balance)),
+            DEBIT_LIMIT => amended(Amendment::DebitLimit(limits().debit_limit)),
             _ => return None,
         })
     }
@@ -176,7 +191,7 @@ pub fn tallied_wallets<E>(
     mut first_in: impl FnMut(&TallyRange) -> Result<Option<TallyKey>, E>,
 ) -> Result<(BTreeSet<Slot>, Slot), E> {
     let mut found = BTreeSet::new();
-    for family in [HOLD, LIMIT, STATUS] {
+    for family in [HOLD].into_iter().chain(AMENDED) {
         let (key, mut next) = (|slot: Slot| first(&[family + u64::from(slot)]), start);
         while next < end
             && let Some([head, ..]) =
@@ -281,13 +296,15 @@ impl TallyRange {
     }
 
     /// The first of each range, if it has any, is in force at `at`.
-    pub fn amendments(slot: Slot, at: Timestamp) -> [Self; 2] {
-        [LIMIT, STATUS].map(|it| Self::rest_from(first(&[it + u64::from(slot), !word(at)]), EVER))
+    pub fn amendments(slot: Slot, at: Timestamp) -> [Self; AMENDED.len()] {
+        AMENDED.map(|it| Self::rest_from(first(&[it + u64::from(slot), !word(at)]), EVER))
     }
 
     /// All that a [`TallyIndex`](super::TallyIndex) with this horizon needs.
-    pub fn indexed(horizon: Timestamp) -> Self {
-        Self { keys: first(&[EXPIRING, word(horizon)])..first(&[DRAW]), after: EVER }
+    pub fn indexed(horizon: Timestamp) -> [Self; 2] {
+        let limits = first(&[MAX_BALANCE])..first(&[DEBIT_LIMIT + (1 << Slot::BITS)]);
+        [first(&[EXPIRING, word(horizon)])..first(&[DRAW]), limits]
+            .map(|keys| Self { keys, after: EVER })
     }
 }
 

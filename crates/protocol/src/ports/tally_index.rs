@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use meridian_model::{Amendment, WalletState, WalletStatus, scatter};
+use meridian_model::{Amendment, DebitLimit, WalletLimits, WalletState, WalletStatus, scatter};
 use meridian_time::{Span, Timestamp};
 
 use super::checked::{CheckedMap, CheckedSums, Parity};
@@ -20,6 +20,8 @@ const PART_WALLETS: usize = 32_768;
 pub struct Amendments {
     limit: Option<(Timestamp, i64)>,
     status: Option<(Timestamp, WalletStatus)>,
+    max_balance: Option<(Timestamp, Option<i64>)>,
+    debit_limit: Option<(Timestamp, Option<DebitLimit>)>,
 }
 
 impl Amendments {
@@ -32,19 +34,41 @@ impl Amendments {
         match amendment {
             Amendment::OverdraftLimit(limit) => keep_newest(&mut self.limit, (at, limit)),
             Amendment::Status(status) => keep_newest(&mut self.status, (at, status)),
+            Amendment::MaxBalance(cap) => keep_newest(&mut self.max_balance, (at, cap)),
+            Amendment::DebitLimit(limit) => keep_newest(&mut self.debit_limit, (at, limit)),
         }
     }
 
+    fn all(self) -> impl Iterator<Item = (Timestamp, Amendment)> {
+        let all = [
+            self.limit.map(|(at, limit)| (at, Amendment::OverdraftLimit(limit))),
+            self.status.map(|(at, status)| (at, Amendment::Status(status))),
+            self.max_balance.map(|(at, cap)| (at, Amendment::MaxBalance(cap))),
+            self.debit_limit.map(|(at, limit)| (at, Amendment::DebitLimit(limit))),
+        ];
+        all.into_iter().flatten()
+    }
+
     fn digest(self, slot: Slot) -> u64 {
-        let limit = self.limit.map(|(at, limit)| (at, Amendment::OverdraftLimit(limit)));
-        let status = self.status.map(|(at, status)| (at, Amendment::Status(status)));
         let digest =
             |(at, amendment)| tally_digest(Tally::Amended { slot, at, amendment }.key(), 1);
-        limit.into_iter().chain(status).map(digest).fold(0, u64::wrapping_add)
+        self.all().map(digest).fold(0, u64::wrapping_add)
     }
 
     pub fn newest(self) -> Option<Timestamp> {
-        self.limit.map(|it| it.0).max(self.status.map(|it| it.0))
+        self.all().map(|it| it.0).max()
+    }
+
+    /// When its limit on debits was last set or removed.
+    pub fn debit_limit_changed(self) -> Option<Timestamp> {
+        self.debit_limit.map(|it| it.0)
+    }
+
+    #[inline(always)]
+    fn limits(self) -> WalletLimits {
+        let (max_balance, debit_limit) =
+            (self.max_balance.and_then(|it| it.1), self.debit_limit.and_then(|it| it.1));
+        WalletLimits { max_balance, debit_limit }
     }
 }
 
@@ -58,6 +82,7 @@ impl Account {
             held: held.max(0),
             overdraft_limit: amendments.limit.map_or(self.terms.overdraft_limit, |it| it.1),
             status: amendments.status.map_or(WalletStatus::Open, |it| it.1),
+            limits: amendments.limits(),
         }
     }
 }
@@ -82,6 +107,9 @@ impl Parity for Amendments {
     fn parity(self) -> i64 {
         self.limit.map_or(0, |(at, limit)| at.as_nanos() ^ limit)
             ^ self.status.map_or(0, |(at, status)| at.as_nanos() ^ status as i64)
+            ^ self.max_balance.map_or(0, |it| it.0.as_nanos())
+            ^ self.debit_limit.map_or(0, |it| it.0.as_nanos())
+            ^ self.limits().to_words().into_iter().fold(0, |sum, word| sum ^ word)
     }
 }
 
@@ -303,8 +331,10 @@ fn any_change_to_a_reservation_or_to_terms_in_memory_is_noticed() {
         |part| part.held.replace(1, Held { until: Timestamp::MAX, ..part.held.get(1).unwrap() }),
         |part| part.held.remove(1),
         |part| {
-            part.amended
-                .replace(2, Amendments { status: Some((AT, WalletStatus::Open)), limit: None })
+            part.amended.replace(
+                2,
+                Amendments { status: Some((AT, WalletStatus::Open)), ..Amendments::default() },
+            )
         },
     ];
     for fault in faults {
@@ -410,7 +440,7 @@ fn known_bug_every_start_reads_all_changes_of_terms() {
         at: Timestamp::from_nanos(nanos),
         amendment: Amendment::OverdraftLimit(nanos),
     };
-    let read = super::TallyRange::indexed(Timestamp::from_nanos(9)).keys;
-    let are_read = [1, 2].map(|it| read.contains(&limit(it).key()));
+    let read = super::TallyRange::indexed(Timestamp::from_nanos(9));
+    let are_read = [1, 2].map(|it| read.iter().any(|range| range.keys.contains(&limit(it).key())));
     assert_eq!(are_read, [false, true], "a start reads a change that no longer counts");
 }

@@ -87,6 +87,7 @@ impl Ledger {
             let wallet =
                 |&account: &Account| (account.wallet, Wallet { account, lines: Vec::new() });
             ledger.wallets.extend(book.accounts.iter().map(wallet));
+            book.accounts.iter().for_each(|account| ledger.serial.watch_debits(account.wallet));
             ledger.decisions.extend(book.decisions.clone());
         }
         let mut in_order: Vec<_> = ledger.decisions.values().cloned().collect();

@@ -505,6 +505,7 @@ impl Judge<'_> {
         let state = self.ledger.state_at(id, at).expect("it is open");
         let mut sum = Fingerprint::of_wallets(terms, [(id, state.posted)]);
         sum += Fingerprint::of_held(id, state.held);
+        sum += Fingerprint::of_limits(id, state.limits);
         if (state.overdraft_limit, state.status) != (terms.overdraft_limit, WalletStatus::Open) {
             sum += Fingerprint::of_amended(id, state.overdraft_limit, state.status as u8);
         }

@@ -4,8 +4,8 @@
 //! several rivals, some before it has an outcome itself.
 
 use meridian_model::{
-    Amendment, AskedLeg, Currency, Expiry, Identity, Kind, Transfer, TransferId, WalletId,
-    WalletStatus,
+    Amendment, AskedLeg, Currency, DebitLimit, Expiry, Identity, Kind, Transfer, TransferId,
+    WalletId, WalletStatus,
 };
 use meridian_time::Timestamp;
 
@@ -114,7 +114,16 @@ impl Operations {
     }
 
     fn amendment(&mut self) -> Amendment {
-        match self.dice.below(20) {
+        match self.dice.below(30) {
+            20..25 => {
+                let cap = self.dice.between(0, self.amount_max) + self.dice.pick(&[2, 10, 100]);
+                Amendment::MaxBalance(self.dice.percent(75).then_some(cap))
+            }
+            25.. => {
+                let amount = self.dice.between(0, self.amount_max) * self.dice.pick(&[2, 5, 40]);
+                let limit = DebitLimit { amount, window: self.dice.scaled(millis(1), secs(20)) };
+                Amendment::DebitLimit(self.dice.percent(80).then_some(limit))
+            }
             0 => Amendment::Status(WalletStatus::Closed),
             1..3 => Amendment::Status(WalletStatus::Frozen),
             3..5 => Amendment::Status(WalletStatus::DebitsFrozen),

@@ -181,6 +181,8 @@ fn path_of(sent: &Transfer, reason: Option<Reason>) -> &'static str {
         (Some(Reason::Closed), _) => "declined: closed",
         (Some(Reason::Frozen), _) => "declined: frozen",
         (Some(Reason::NotEmpty), _) => "declined: not-empty",
+        (Some(Reason::Cap), _) => "declined: cap",
+        (Some(Reason::Limit), _) => "declined: limit",
         (None, Some(Kind::Transfer { is_privileged: true, .. })) => "confirmed: chargeback",
         (None, Some(Kind::Transfer { refunds: Some(_), .. })) => "confirmed: refund",
         (None, Some(Kind::Transfer { legs, .. }))

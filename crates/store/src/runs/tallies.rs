@@ -83,9 +83,11 @@ impl RunArchive {
 
     pub fn tally_index(&self) -> io::Result<TallyIndex> {
         let mut index = TallyIndex::new(self.newest().unwrap_or_default());
-        let (range, marks) = (TallyRange::indexed(index.horizon()), &mut Bookmarks::default());
-        let restore = |key, amount| index.restore(key, amount);
-        self.tallies(&range, usize::MAX, marks, Patience::ReadAhead, restore)?;
+        for range in TallyRange::indexed(index.horizon()) {
+            let (restore, marks) =
+                (|key, amount| index.restore(key, amount), &mut Bookmarks::default());
+            self.tallies(&range, usize::MAX, marks, Patience::ReadAhead, restore)?;
+        }
         Ok(index)
     }
 

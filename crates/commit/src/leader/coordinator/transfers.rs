@@ -285,6 +285,11 @@ impl<B: Book> Leader<'_, B> {
                 self.lane.turn.counters.debits_parked += 1;
                 self.park(underway.claim_request(), Waiter::Own(identity));
             }
+            EscrowVerdict::NearCap(slot) => {
+                let horizon = self.horizon();
+                self.leadership.escrow.keep_turn(slot, underway.claim_request().age, horizon);
+                return self.back_off(underway);
+            }
             EscrowVerdict::MayOverflow(_) | EscrowVerdict::Yield => {
                 self.lane.turn.counters.credits_yielded += 1;
                 return self.back_off(underway);

@@ -1,5 +1,6 @@
 //! One wallet's claims and waiters, unless it has only plain claims.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::prefetch_beyond;
@@ -7,6 +8,7 @@ use meridian_money::ActionKind;
 use meridian_protocol::ports::Slot;
 use meridian_time::Timestamp;
 
+use super::limits::KeptTurn;
 use super::lows::LowBalances;
 use super::operations::OperationClaims;
 use super::queue::Queue;
@@ -114,6 +116,8 @@ pub struct ContendedWallet {
     pub drain: Option<Drain>,
     /// Kept from when a debit has to wait, until they have gone unused for long.
     pub lows: Option<Box<LowBalances>>,
+    /// Of a credit that has starved near the wallet's cap.
+    pub kept: Cell<Option<KeptTurn>>,
 }
 
 impl ContendedWallet {
@@ -180,6 +184,7 @@ impl ContendedWallet {
         }
         self.count(claim, -1);
         self.live_claims -= 1;
+        self.kept.get_mut().take_if(|it| committed.is_some() && it.is_of(claim.age));
         if let (Some(lows), Some(timestamp)) = (&mut self.lows, committed) {
             lows.posted(timestamp, change);
             self.lows.take_if(|lows| lows.is_full());
@@ -247,7 +252,10 @@ impl ContendedWallet {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.live_claims == 0 && self.queue.is_empty() && self.lows.is_none()
+        self.live_claims == 0
+            && self.queue.is_empty()
+            && self.lows.is_none()
+            && self.kept.get().is_none()
     }
 
     #[inline]
@@ -265,7 +273,7 @@ impl ContendedWallet {
     /// Whether a claim or a waiter may keep even a plain posting out.
     #[inline]
     pub fn is_restricted(&self) -> bool {
-        self.operations.amendments > 0 || self.queue.has_overrides()
+        self.operations.amendments > 0 || self.queue.has_overrides() || self.kept.get().is_some()
     }
 
     /// Whether waiters go strictly by age.

@@ -14,16 +14,19 @@
 
 mod age;
 mod contended;
+mod limits;
 mod lows;
 mod operations;
 mod queue;
 mod table;
 mod waiting;
+mod windows;
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 
-use meridian_model::{Identity, Kind, Reason, WalletId, WalletStatus};
-use meridian_money::ActionKind;
+use meridian_model::{Identity, Kind, Reason, WalletId, WalletLimits, WalletStatus};
+use meridian_money::{ActionKind, is_within_limits_at_a_glance};
 use meridian_protocol::ports::{Account, Book, Slot};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
@@ -73,6 +76,8 @@ pub struct Horizon {
     pub lately: Timestamp,
     /// No later request is declined in the past yet, since its money may be on the way.
     pub overdue: Timestamp,
+    /// Every posting so far is at or below this, and every new stamp above.
+    pub floor: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,6 +92,8 @@ pub enum EscrowVerdict {
     MayOverflow(Slot),
     /// It pays a wallet that is being drained or is crowded, so it must try again later.
     Yield,
+    /// Whether its credit passes this wallet's cap depends on undecided claims. It yields, and may [keep its turn](Escrow::keep_turn).
+    NearCap(Slot),
     Decline(Slot),
     /// The wallet could not have paid at this timestamp.
     DeclineAt(Slot, Timestamp),
@@ -133,7 +140,8 @@ impl Place {
 pub struct Escrow {
     starving: Span,
     wallets: ClaimTable,
-    /// Those that may keep their low balances.
+    windows: RefCell<windows::Windows>,
+    /// Those that may keep their low balances, or a credit's turn.
     with_lows: BTreeSet<Slot>,
     /// By the rider's stamp.
     draws: FxHashMap<Timestamp, Vec<Draw>>,
@@ -150,6 +158,7 @@ impl Escrow {
         Self {
             starving,
             wallets: ClaimTable::new(seed),
+            windows: RefCell::default(),
             with_lows: BTreeSet::new(),
             draws: FxHashMap::default(),
             woken: vec![],
@@ -228,6 +237,7 @@ impl Escrow {
         (kind, wallet.status) == (ActionKind::Post, WalletStatus::Open)
             && matches!(funds.fit(change), Fit::Fits)
             && !funds.is_large(change)
+            && is_within_limits_at_a_glance(wallet, undecided, change)
     }
 
     #[inline(never)]
@@ -246,6 +256,10 @@ impl Escrow {
             let held = if is_plain && change >= 0 { 0 } else { book.unspendable(slot, at) };
             let account = book.account(slot);
             let wallet = account.state(book.amendments(slot), held);
+            if wallet.limits != WalletLimits::NONE {
+                let (owner, when) = ((account.wallet, wallet), (claim_request.age, at));
+                ruling = ruling.max(self.rule_by_limits(book, owner, posting, when, horizon()));
+            }
             if (!is_plain
                 || wallet.status != WalletStatus::Open
                 || contended.is_some_and(ContendedWallet::is_restricted))

@@ -58,8 +58,15 @@ impl Override {
             let fit = Funds::of(wallet, Undecided { debits, credits: 0 }).fit(change);
             change < 0 && !kind.may_pass_limit() && fit != Fit::Fits
         };
+        let is_limited_debit = change < 0 && kind.is_bound_by_limits();
         match self {
+            Self::Debit(_) if is_limited_debit && wallet.limits.debit_limit.is_some() => true,
             Self::Debit(amount) => is_short(wallet, debits + i128::from(amount)),
+            Self::Terms(Amendment::MaxBalance(cap)) => {
+                let is_lower = |cap| wallet.limits.max_balance.is_none_or(|before| cap < before);
+                cap.is_some_and(is_lower) && change > 0 && kind.is_bound_by_limits()
+            }
+            Self::Terms(Amendment::DebitLimit(limit)) => limit.is_some() && is_limited_debit,
             Self::Terms(Amendment::OverdraftLimit(overdraft_limit)) => {
                 overdraft_limit < wallet.overdraft_limit
                     && is_short(WalletState { overdraft_limit, ..wallet }, debits)
@@ -82,7 +89,7 @@ impl Override {
 
 impl Claims<'_> {
     /// Riders count in full, whatever they have drawn from credits.
-    fn whole_debits(self) -> i128 {
+    pub(super) fn whole_debits(self) -> i128 {
         self.contended().map_or(self.undecided().debits, |contended| contended.debits)
     }
 }

@@ -182,7 +182,8 @@ impl Escrow {
             if contended.queue.is_empty() {
                 contended.lows.take_if(|lows| !std::mem::take(&mut lows.is_wanted));
             }
-            let has_lows = contended.lows.is_some();
+            contended.kept.get_mut().take_if(|turn| !std::mem::take(&mut turn.is_wanted));
+            let has_lows = contended.lows.is_some() || contended.kept.get().is_some();
             if contended.is_empty() {
                 self.wallets.remove_if_empty(*slot);
             }

@@ -295,6 +295,11 @@ impl<B: Book> Leader<'_, B> {
             EscrowVerdict::Wait | EscrowVerdict::MayOverflow(_) | EscrowVerdict::Yield => {
                 self.vote(from, attempt, Vote::Contended)
             }
+            EscrowVerdict::NearCap(slot) => {
+                let horizon = self.horizon();
+                self.leadership.escrow.keep_turn(slot, claim_request.age, horizon);
+                self.vote(from, attempt, Vote::Contended)
+            }
             EscrowVerdict::Decline(slot) => {
                 let (wallet, reason) = (wallet_at(slot), Reason::Funds);
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp, reason });

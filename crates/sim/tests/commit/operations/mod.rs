@@ -3,6 +3,7 @@
 mod fairness;
 mod features;
 mod full_batches;
+mod limits;
 mod races;
 mod rejections;
 mod restarts;

@@ -46,7 +46,13 @@ public final class Answers {
 
   /** It can spend what is posted, less what is held, plus its overdraft limit. */
   public record Wallet(
-      String currency, long posted, long held, long overdraftLimit, Operation.Status status) {}
+      String currency,
+      long posted,
+      long held,
+      long overdraftLimit,
+      Operation.Status status,
+      Optional<Long> maxBalance,
+      Optional<Operation.DebitLimit> debitLimit) {}
 
   /** In the order in which they were asked for. */
   public record Wallets(Instant time, List<Wallet> wallets) {}

@@ -32,7 +32,6 @@ import meridian.client.Answers.SettledBalance;
 import meridian.client.Answers.SettledBalances;
 import meridian.client.Answers.Snapshot;
 import meridian.client.Answers.Total;
-import meridian.client.Answers.Wallet;
 import meridian.client.Answers.WalletBalance;
 import meridian.client.Answers.Wallets;
 import meridian.client.LongRead.Part;
@@ -352,21 +351,13 @@ public final class Client implements AutoCloseable {
             .addAllWallets(wallets)
             .setAt(at.wire)
             .setSeen(links.seen.get());
-    Function<Operations.Wallet, Wallet> decode =
-        it ->
-            new Wallet(
-                it.getCurrency(),
-                it.getPosted(),
-                it.getHeld(),
-                it.getOverdraftLimit(),
-                OperationCodec.status(it.getStatus()));
     return read(
             wallets.isEmpty() ? 0 : wallets.get(0), LedgerGrpc.getWalletsMethod(), request.build())
         .thenApply(
             it ->
                 new Wallets(
                     observed(it.getTimestamp()),
-                    it.getWalletsList().stream().map(decode).toList()));
+                    it.getWalletsList().stream().map(OperationCodec::wallet).toList()));
   }
 
   /** A leased read of up to 16 wallets that waits for no undecided transfer. */

@@ -34,6 +34,9 @@ public record Operation(
     CLOSED
   }
 
+  /** The most that a wallet's held money and its debits in a rolling window may come to. */
+  public record DebitLimit(long amount, Duration window) {}
+
   /** What an operation does. */
   public sealed interface Kind {
     /** A privileged one may pass a limit or a freeze, as a chargeback must. */
@@ -50,6 +53,10 @@ public record Operation(
     record SetOverdraftLimit(long limit) implements Kind {}
 
     record SetStatus(Status status) implements Kind {}
+
+    record SetMaxBalance(Optional<Long> cap) implements Kind {}
+
+    record SetDebitLimit(Optional<DebitLimit> limit) implements Kind {}
   }
 
   private Operation(UUID id, long owner, Kind kind) {
@@ -101,6 +108,16 @@ public record Operation(
 
   public static Operation setStatus(UUID id, long wallet, Status status) {
     return new Operation(id, wallet, new Kind.SetStatus(status));
+  }
+
+  /** Declines the credits that would take the balance above the cap. An empty one removes it. */
+  public static Operation setMaxBalance(UUID id, long wallet, Optional<Long> cap) {
+    return new Operation(id, wallet, new Kind.SetMaxBalance(cap));
+  }
+
+  /** Declines the debits and holds that would pass the limit. An empty one removes it. */
+  public static Operation setDebitLimit(UUID id, long wallet, Optional<DebitLimit> limit) {
+    return new Operation(id, wallet, new Kind.SetDebitLimit(limit));
   }
 
   /** A capture, void or refund otherwise has its original's owner. */

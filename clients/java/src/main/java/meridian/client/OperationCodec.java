@@ -12,11 +12,14 @@ import meridian.client.Answers.Details;
 import meridian.client.Answers.LegRemainder;
 import meridian.client.Answers.LineDetails;
 import meridian.client.Answers.Remainder;
+import meridian.client.Answers.Wallet;
+import meridian.client.Operation.DebitLimit;
 import meridian.client.Operation.Identity;
 import meridian.client.Operation.Kind;
 import meridian.client.Operation.Status;
 import meridian.v1.LedgerOuterClass.StatementLine;
 import meridian.v1.Operations;
+import meridian.v1.Operations.WalletLimit;
 import meridian.v1.Operations.WalletStatus;
 import meridian.v1.Types.DeclineReason;
 
@@ -55,6 +58,22 @@ final class OperationCodec {
     } else if (kind instanceof Kind.SetStatus it) {
       var status = WalletStatus.valueOf(STATUS_PREFIX + it.status());
       wire.getAmendmentBuilder().setWallet(operation.owner()).setStatus(status);
+    } else if (kind instanceof Kind.SetMaxBalance it) {
+      var change = wire.getAmendmentBuilder().setWallet(operation.owner());
+      it.cap()
+          .ifPresentOrElse(
+              change::setMaxBalance,
+              () -> change.setRemoveLimit(WalletLimit.WALLET_LIMIT_MAX_BALANCE));
+    } else if (kind instanceof Kind.SetDebitLimit it) {
+      var change = wire.getAmendmentBuilder().setWallet(operation.owner());
+      it.limit()
+          .ifPresentOrElse(
+              limit ->
+                  change
+                      .getDebitLimitBuilder()
+                      .setAmount(limit.amount())
+                      .setWindowNanos(limit.window().toNanos()),
+              () -> change.setRemoveLimit(WalletLimit.WALLET_LIMIT_DEBIT_LIMIT));
     }
     return wire.build();
   }
@@ -156,6 +175,34 @@ final class OperationCodec {
     return Optional.of(new Details(request, Map.copyOf(currencies), Map.copyOf(held)));
   }
 
+  static Wallet wallet(Operations.Wallet wire) {
+    return new Wallet(
+        wire.getCurrency(),
+        wire.getPosted(),
+        wire.getHeld(),
+        wire.getOverdraftLimit(),
+        status(wire.getStatus()),
+        wire.hasMaxBalance() ? Optional.of(wire.getMaxBalance()) : Optional.empty(),
+        wire.hasDebitLimit() ? Optional.of(limit(wire.getDebitLimit())) : Optional.empty());
+  }
+
+  private static DebitLimit limit(Operations.DebitLimit wire) {
+    return new DebitLimit(wire.getAmount(), Duration.ofNanos(wire.getWindowNanos()));
+  }
+
+  private static Kind kind(Operations.Operation.Amendment wire) {
+    return switch (wire.getChangeCase()) {
+      case STATUS -> new Kind.SetStatus(status(wire.getStatus()));
+      case MAX_BALANCE -> new Kind.SetMaxBalance(Optional.of(wire.getMaxBalance()));
+      case DEBIT_LIMIT -> new Kind.SetDebitLimit(Optional.of(limit(wire.getDebitLimit())));
+      case REMOVE_LIMIT ->
+          wire.getRemoveLimit() == WalletLimit.WALLET_LIMIT_MAX_BALANCE
+              ? new Kind.SetMaxBalance(Optional.empty())
+              : new Kind.SetDebitLimit(Optional.empty());
+      default -> new Kind.SetOverdraftLimit(wire.getOverdraftLimit());
+    };
+  }
+
   private static Kind kind(Operations.Operation wire) {
     var legs =
         legsOf(wire).stream()
@@ -163,7 +210,6 @@ final class OperationCodec {
             .toList();
     var hold = wire.getHold();
     var transfer = wire.getTransfer();
-    var amendment = wire.getAmendment();
     return switch (wire.getKindCase()) {
       case HOLD ->
           hold.hasExpiresAt()
@@ -173,10 +219,7 @@ final class OperationCodec {
           new Kind.Capture(
               identity(wire.getCapture().getHold()), legs, wire.getCapture().getKeepRest());
       case VOID -> new Kind.VoidHold(identity(wire.getVoid().getHold()));
-      case AMENDMENT ->
-          amendment.hasStatus()
-              ? new Kind.SetStatus(status(amendment.getStatus()))
-              : new Kind.SetOverdraftLimit(amendment.getOverdraftLimit());
+      case AMENDMENT -> kind(wire.getAmendment());
       default -> {
         var refunds =
             Optional.of(identity(transfer.getRefunds())).filter(it -> transfer.hasRefunds());
