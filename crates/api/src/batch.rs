@@ -7,11 +7,12 @@ use std::mem;
 
 use meridian_model::{
     Conditions, Failure, Invalid, Leg, Outcome, PlainTransfer, ReadAt, Reason, Reply, Request,
-    SmallRequest, Transfer, Verdict, WalletId,
+    SmallRequest, Transfer, UsualReply, Verdict, WalletId,
 };
 use meridian_time::{Span, Timestamp};
 
 use crate::calls::{self, optional_currency, read_request};
+use crate::spares::Spare;
 use crate::{MESSAGE_BYTES_FULL, Malformed, pb};
 
 /// Upper estimates of encoded sizes, without lists and text.
@@ -212,8 +213,8 @@ impl pb::Batch {
     #[inline]
     pub fn give_to(self, items: &mut impl Items) -> Result<(), Malformed> {
         self.check()?;
-        self.transfers.iter().for_each(|it| it.give_to(items));
-        self.reads.iter().for_each(|it| it.give_to(items));
+        self.transfers.inspect(|it| it.give_to(items)).into_iter().for_each(Spare::keep);
+        self.reads.inspect(|it| it.give_to(items)).into_iter().for_each(Spare::keep);
         for pb::BatchedOperation { tag, operation, millis_left } in self.operations {
             let operation = operation.unwrap_or_default();
             let conditions =
@@ -308,29 +309,44 @@ pub struct AnswersBuilder {
     /// The failure of the last entry of `answers.failed`.
     last_failure: Option<Failure>,
     bytes: usize,
-    room: usize,
 }
 
 impl AnswersBuilder {
-    /// Its columns for the two usual answers start with room for so many.
-    pub fn with_room(room: usize) -> Self {
-        Self { room, ..Self::default() }
+    #[inline(always)]
+    pub fn push_usual(&mut self, tag: u64, reply: UsualReply) {
+        match reply.is_transfer() {
+            true => self.push_confirmed(tag, reply.timestamp),
+            false => self.push_balances(tag, reply.timestamp, reply.balances),
+        }
+        self.bytes += ITEM_BYTES;
+    }
+
+    #[inline(always)]
+    fn push_confirmed(&mut self, tag: u64, timestamp: Timestamp) {
+        let columns = self.answers.confirmed.get_or_insert_with(Spare::spare);
+        columns.tags.push(tag);
+        columns.timestamps.push(timestamp.as_nanos());
+    }
+
+    #[inline(always)]
+    fn push_balances(&mut self, tag: u64, timestamp: Timestamp, balances: &[i64]) {
+        let columns = self.answers.balances.get_or_insert_with(Spare::spare);
+        columns.tags.push(tag);
+        columns.timestamps.push(timestamp.as_nanos());
+        columns.counts.push(balances.len() as u32);
+        balances.iter().for_each(|&it| columns.balances.push(it));
+        self.bytes += 8 * balances.len();
     }
 
     /// # Panics
     /// If `reply` is not one that a transfer or a read of balances can get.
     #[inline]
     pub fn push(&mut self, tag: u64, reply: Reply) {
-        let (answers, room) = (&mut self.answers, self.room);
+        let answers = &mut self.answers;
         self.bytes += ITEM_BYTES;
         match reply {
             Reply::Transfer(Outcome { verdict: Verdict::Confirmed, timestamp, .. }) => {
-                let columns = answers.confirmed.get_or_insert_with(|| pb::ConfirmedColumns {
-                    tags: column(room),
-                    timestamps: column(room),
-                });
-                columns.tags.push(tag);
-                columns.timestamps.push(timestamp.as_nanos());
+                self.push_confirmed(tag, timestamp)
             }
             Reply::Transfer(Outcome {
                 verdict: Verdict::Declined { wallet },
@@ -345,17 +361,7 @@ impl AnswersBuilder {
             }
             Reply::Conflict => answers.conflicts.push(tag),
             Reply::Balances { timestamp, balances } => {
-                let columns = answers.balances.get_or_insert_with(|| pb::BalanceColumns {
-                    tags: column(room),
-                    timestamps: column(room),
-                    counts: column(room),
-                    balances: column(2 * room),
-                });
-                columns.tags.push(tag);
-                columns.timestamps.push(timestamp.as_nanos());
-                columns.counts.push(balances.len() as u32);
-                balances.iter().for_each(|&it| columns.balances.push(it));
-                self.bytes += 8 * balances.len();
+                self.push_balances(tag, timestamp, &balances)
             }
             Reply::Failed(failure) => match answers.failed.last_mut() {
                 Some(alike) if self.last_failure.as_ref() == Some(&failure) => alike.tags.push(tag),
@@ -398,9 +404,9 @@ impl pb::Answers {
 
     /// Gives each answer to `each` with its tag. On an error none was given.
     pub fn for_each_reply(self, mut each: impl FnMut(u64, Reply)) -> Result<(), Malformed> {
-        let confirmed = self.confirmed.unwrap_or_default();
+        let confirmed = self.confirmed.unwrap_or_else(Spare::spare);
         let declined = self.declined.unwrap_or_default();
-        let reads = self.balances.unwrap_or_default();
+        let reads = self.balances.unwrap_or_else(Spare::spare);
         let agree = confirmed.timestamps.len() == confirmed.tags.len()
             && [declined.timestamps.len(), declined.wallets.len()] == [declined.tags.len(); 2]
             && [reads.timestamps.len(), reads.counts.len()] == [reads.tags.len(); 2]
@@ -423,6 +429,8 @@ impl pb::Answers {
             let balances = balances.iter().copied().collect();
             each(reads.tags[index], Reply::Balances { timestamp, balances });
         }
+        confirmed.keep();
+        reads.keep();
         for items in self.failed {
             let failure = Failure::from(&items.failure.unwrap_or_default());
             items.tags.into_iter().for_each(|tag| each(tag, Reply::Failed(failure.clone())));

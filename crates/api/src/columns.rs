@@ -1,6 +1,8 @@
 //! Reads and writes the stream's columns of numbers whole. Protobuf's library takes them a number at a time, which
 //! costs more than all else that the API does with an item. Every other field is left to it.
 
+use std::cell::RefCell;
+
 use prost::bytes::BufMut;
 use prost::encoding::{
     DecodeContext, WireType, decode_key, decode_varint, encode_key, encode_varint,
@@ -8,6 +10,7 @@ use prost::encoding::{
 use prost::{DecodeError, Message};
 
 use crate::pb;
+use crate::spares::Spare;
 
 enum Column<'a> {
     Unsigned(&'a mut Vec<u64>),
@@ -43,8 +46,8 @@ macro_rules! columns {
 use Column::{Nested, Signed, Unsigned, Varints};
 
 columns!(pb::Batch, it,
-    1 => Nested(it.transfers.get_or_insert_default()),
-    2 => Nested(it.reads.get_or_insert_default()));
+    1 => Nested(it.transfers.get_or_insert_with(Spare::spare)),
+    2 => Nested(it.reads.get_or_insert_with(Spare::spare)));
 columns!(pb::TransferColumns, it,
     1 => Unsigned(&mut it.tags),
     2 => Unsigned(&mut it.id_high),
@@ -62,8 +65,8 @@ columns!(pb::ReadColumns, it,
     6 => Varints(&mut it.millis_left),
     7 => Signed(&mut it.seen));
 columns!(pb::Answers, it,
-    1 => Nested(it.confirmed.get_or_insert_default()),
-    4 => Nested(it.balances.get_or_insert_default()));
+    1 => Nested(it.confirmed.get_or_insert_with(Spare::spare)),
+    4 => Nested(it.balances.get_or_insert_with(Spare::spare)));
 columns!(pb::ConfirmedColumns, it,
     1 => Unsigned(&mut it.tags),
     2 => Signed(&mut it.timestamps));
@@ -128,30 +131,40 @@ fn merge_varints(column: &mut Vec<u32>, mut bytes: &[u8]) -> Result<(), DecodeEr
 
 /// Writes the two usual kinds of answer, and takes them out. Protobuf lets the other fields follow.
 pub fn put_usual(answers: &mut pb::Answers, out: &mut impl BufMut) {
-    let mut bytes = Vec::new();
-    let mut put = |field, bytes: &mut Vec<u8>| {
+    if let Some(columns) = answers.confirmed.take() {
+        put_nested(1, out, |bytes| {
+            put_words(1, &columns.tags, u64::to_le_bytes, bytes);
+            put_words(2, &columns.timestamps, i64::to_le_bytes, bytes);
+        });
+        columns.keep();
+    }
+    if let Some(columns) = answers.balances.take() {
+        put_nested(4, out, |bytes| {
+            put_words(1, &columns.tags, u64::to_le_bytes, bytes);
+            put_words(2, &columns.timestamps, i64::to_le_bytes, bytes);
+            put_words(4, &columns.balances, i64::to_le_bytes, bytes);
+            put_varints(3, &columns.counts, bytes);
+        });
+        columns.keep();
+    }
+}
+
+fn put_nested(field: u32, out: &mut impl BufMut, put: impl FnOnce(&mut Vec<u8>)) {
+    thread_local!(static BYTES: RefCell<Vec<u8>> = const { RefCell::new(vec![]) });
+    BYTES.with_borrow_mut(|bytes| {
+        put(bytes);
         encode_key(field, WireType::LengthDelimited, out);
         encode_varint(bytes.len() as u64, out);
         out.put_slice(bytes);
         bytes.clear();
-    };
-    if let Some(pb::ConfirmedColumns { tags, timestamps }) = answers.confirmed.take() {
-        bytes.reserve(16 * tags.len() + 32);
-        put_words(1, &tags, u64::to_le_bytes, &mut bytes);
-        put_words(2, &timestamps, i64::to_le_bytes, &mut bytes);
-        put(1, &mut bytes);
-    }
-    if let Some(pb::BalanceColumns { tags, timestamps, counts, balances }) = answers.balances.take()
-    {
-        bytes.reserve(18 * tags.len() + 8 * balances.len() + 32);
-        put_words(1, &tags, u64::to_le_bytes, &mut bytes);
-        put_words(2, &timestamps, i64::to_le_bytes, &mut bytes);
-        put_words(4, &balances, i64::to_le_bytes, &mut bytes);
-        match counts.iter().all(|&it| it < 0x80) {
-            true => put_words(3, &counts, |it| [it as u8], &mut bytes),
-            false => prost::encoding::uint32::encode_packed(3, &counts, &mut bytes),
-        }
-        put(4, &mut bytes);
+    })
+}
+
+#[inline(always)]
+fn put_varints(field: u32, column: &[u32], out: &mut Vec<u8>) {
+    match column.iter().fold(0, |all, it| all | it) < 0x80 {
+        true => put_words(field, column, |it| [it as u8], out),
+        false => prost::encoding::uint32::encode_packed(field, column, out),
     }
 }
 

@@ -16,6 +16,7 @@ mod health;
 mod long;
 mod operations;
 mod spacing;
+mod spares;
 mod token;
 mod transit;
 

@@ -232,6 +232,14 @@ impl<D: Disk> Engine<D> {
         self.lane.peers.links.recycle(frame);
     }
 
+    /// The same for an [`Effect::Replies`].
+    pub fn recycle_replies(&mut self, mut replies: meridian_model::Replies) {
+        if self.lane.replies.is_empty() {
+            replies.clear();
+            self.lane.replies = replies;
+        }
+    }
+
     pub fn status(&self) -> Status {
         Status {
             groups: self.groups.iter().map(|group| group.status(&self.lane)).collect(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_links::Peers;
-use meridian_model::GroupId;
+use meridian_model::{GroupId, Replies};
 use meridian_ordering::TimeOrder;
 use meridian_protocol::ports::{Config, Damage, Effect, Reading};
 use meridian_protocol::wire::Query;
@@ -28,6 +28,8 @@ pub struct Lane {
     pub quarantined: BTreeMap<GroupId, Quarantined>,
     /// Pages that the safe time has just reached, on their way from their leaders to the bulk reads.
     pub safe_scans: Vec<(Caller, GroupId, Timestamp, Query)>,
+    /// The usual ones of this turn.
+    pub replies: Replies,
 }
 
 impl Lane {
@@ -40,6 +42,7 @@ impl Lane {
             replication: Replication::default(),
             unsaved_bytes: 0,
             safe_scans: vec![],
+            replies: Replies::default(),
             quarantined: BTreeMap::new(),
         }
     }
@@ -66,6 +69,9 @@ impl Lane {
         let (time, fitness) = (self.order.time_to_tell(&self.turn), self.view().fitness());
         self.peers.end_turn(&mut self.turn, time, fitness, effects);
         effects.append(&mut self.turn.effects);
+        if !self.replies.is_empty() {
+            effects.push(Effect::Replies(std::mem::take(&mut self.replies)));
+        }
     }
 
     #[inline]

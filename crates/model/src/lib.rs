@@ -15,6 +15,7 @@ pub mod packing;
 mod plan;
 mod prefetch;
 mod quorums;
+mod replies;
 mod request;
 pub mod section;
 mod settings;
@@ -37,6 +38,7 @@ pub use prefetch::{
     prefetch_whole,
 };
 pub use quorums::Quorums;
+pub use replies::{Replies, UsualReply};
 pub use request::*;
 pub use settings::*;
 pub use small::*;

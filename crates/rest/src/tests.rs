@@ -191,7 +191,7 @@ fn a_batch_is_a_success_only_if_all_of_it_is_confirmed() {
         (None, Err(Status::unauthenticated("revoked")), 401, "denied"),
         (None, Ok(()), 504, "unknown"),
     ] {
-        let (mut answers, mut gathered) = (AnswersBuilder::with_room(0), BatchAnswer::new(2));
+        let (mut answers, mut gathered) = (AnswersBuilder::default(), BatchAnswer::new(2));
         answers.push(1, confirmed.clone());
         first.into_iter().for_each(|reply| answers.push(0, reply));
         gathered.add(&answers.take().encode_to_vec());

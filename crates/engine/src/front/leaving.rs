@@ -96,7 +96,11 @@ pub(super) fn reply_with_outcome(
     let waited = outcome.timestamp < frontier || !lane.turn.keeps(Safeguard::CommitWait);
     assert!(waited, "P2: {outcome:?} left during commit-wait");
     lane.turn.counters.transfer_nanos += (lane.turn.now - arrived).as_nanos() as u64;
-    reply(lane, ticket, Reply::Transfer(outcome));
+    if outcome != Outcome::confirmed(outcome.timestamp) {
+        return reply(lane, ticket, Reply::Transfer(outcome));
+    }
+    lane.turn.counters.confirmed += 1;
+    lane.replies.push_usual(ticket, outcome.timestamp, std::iter::empty());
 }
 
 pub(super) fn refuse(lane: &mut Lane, ticket: Ticket, refusal: Refusal) {

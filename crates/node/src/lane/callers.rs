@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use meridian_engine::{RequestTime, Requests, Ticket, TokenId};
-use meridian_model::{Conditions, Reply, Request, SmallRequests, prefetch, prefetch_end};
+use meridian_model::{Conditions, Replies, Reply, Request, SmallRequests, prefetch};
 use meridian_time::{Monotonic, Span};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -14,15 +14,13 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::latency::{Latencies, Latency};
 
-/// Replies, each with its client's tag.
-pub type Tagged = Vec<(u64, Reply)>;
-
 /// The way back to one client stream. The stream bounds it, by limiting its unanswered requests.
 #[derive(Clone)]
 pub struct Outlet {
     /// Unique in this process.
     pub id: u64,
-    pub replies: mpsc::UnboundedSender<Tagged>,
+    /// Their keys are the client's tags.
+    pub replies: mpsc::UnboundedSender<Replies>,
 }
 
 /// Requests of one caller for one lane.
@@ -152,10 +150,17 @@ enum ReplyTo {
     Stream { slot: usize, tags: Vec<u64>, unanswered: usize },
 }
 
+enum WayBack<'a> {
+    One(oneshot::Sender<Reply>),
+    /// With its tag.
+    Stream(u64, &'a mut Stream),
+}
+
 struct Stream {
     outlet: Outlet,
     unanswered: usize,
-    replies: Tagged,
+    replies: Replies,
+    words_to_come: usize,
 }
 
 impl Callers {
@@ -165,7 +170,12 @@ impl Callers {
             Caller::One(sender) => ReplyTo::One(sender),
             Caller::Stream { outlet, tags } => {
                 let slot = *self.stream_slots.entry(outlet.id).or_insert_with(|| {
-                    self.streams.insert(Stream { outlet, unanswered: 0, replies: Vec::new() })
+                    self.streams.insert(Stream {
+                        outlet,
+                        unanswered: 0,
+                        replies: Replies::default(),
+                        words_to_come: 0,
+                    })
                 });
 
                 self.streams[slot].unanswered += tags.len();
@@ -199,41 +209,72 @@ impl Callers {
         }
     }
 
-    /// Hints that this one is about to get its reply.
-    #[inline]
-    pub fn prefetch(&self, ticket: Ticket) {
-        if let ReplyTo::Stream { tags, .. } = &self.waiting[(ticket >> 32) as usize].reply_to {
-            prefetch(&tags[ticket as u32 as usize]);
+    /// For replies that are all of the usual kinds.
+    pub fn reply_to_all(&mut self, replies: &Replies, now: Instant) {
+        for (ticket, reply) in replies.usual() {
+            if let ReplyTo::Stream { slot, tags, .. } =
+                &self.waiting[(ticket >> 32) as usize].reply_to
+            {
+                prefetch(&tags[ticket as u32 as usize]);
+                self.streams[*slot].words_to_come += reply.words();
+            }
+        }
+        for (ticket, reply) in replies.usual() {
+            let latency = self.latency_of(ticket, now);
+            self.latencies.record_usual(reply, latency);
+            match self.way_back(ticket) {
+                WayBack::One(sender) => drop(sender.send(reply.into())),
+                WayBack::Stream(tag, Stream { replies, words_to_come, .. }) => {
+                    // No more than that, since they may wait long for a caller that does not read.
+                    replies.reserve(std::mem::take(words_to_come));
+                    replies.push_usual(tag, reply.timestamp, reply.balances.iter().copied())
+                }
+            }
         }
     }
 
-    #[inline]
     pub fn reply(&mut self, ticket: Ticket, reply: Reply, now: Instant) {
-        let key = (ticket >> 32) as usize;
-        let waiting = &mut self.waiting[key];
+        let latency = self.latency_of(ticket, now);
+        self.latencies.record(&reply, latency);
+        match self.way_back(ticket) {
+            WayBack::One(sender) => drop(sender.send(reply)),
+            WayBack::Stream(tag, stream) => stream.replies.push(tag, reply),
+        }
+    }
+
+    #[inline(always)]
+    fn latency_of(&mut self, ticket: Ticket, now: Instant) -> Latency {
+        let waiting = &mut self.waiting[(ticket >> 32) as usize];
         if waiting.latency.0 != now {
             waiting.latency = (now, Latency::of(now - waiting.arrived));
         }
-        self.latencies.record(&reply, waiting.latency.1);
-        if let ReplyTo::Stream { slot, tags, unanswered } = &mut waiting.reply_to {
-            let stream = &mut self.streams[*slot];
-            if stream.replies.is_empty() {
-                stream.replies.reserve(stream.unanswered.min(256));
-                self.answered.push(*slot);
-            }
-            prefetch_end(&stream.replies);
-            stream.replies.push((tags[ticket as u32 as usize], reply));
-            // One read that waits for a lost group must not keep the share of all the others.
-            for share in &mut waiting.shares {
-                drop(share.split(share.num_permits() / *unanswered));
-            }
-            *unanswered -= 1;
-            if *unanswered == 0 {
-                self.waiting.remove(key);
-            }
-        } else if let ReplyTo::One(sender) = self.waiting.remove(key).reply_to {
-            let _ = sender.send(reply);
+        waiting.latency.1
+    }
+
+    /// The request then counts as answered.
+    #[inline(always)]
+    fn way_back(&mut self, ticket: Ticket) -> WayBack<'_> {
+        let key = (ticket >> 32) as usize;
+        let waiting = &mut self.waiting[key];
+        let ReplyTo::Stream { slot, tags, unanswered } = &mut waiting.reply_to else {
+            let ReplyTo::One(sender) = self.waiting.remove(key).reply_to else {
+                unreachable!("it is no stream")
+            };
+            return WayBack::One(sender);
+        };
+        let (tag, stream) = (tags[ticket as u32 as usize], &mut self.streams[*slot]);
+        if stream.replies.is_empty() {
+            self.answered.push(*slot);
         }
+        // One read that waits for a lost group must not keep the share of all the others.
+        for share in &mut waiting.shares {
+            drop(share.split(share.num_permits() / *unanswered));
+        }
+        *unanswered -= 1;
+        if *unanswered == 0 {
+            self.waiting.remove(key);
+        }
+        WayBack::Stream(tag, stream)
     }
 
     /// Hands over the turn's replies.
@@ -241,10 +282,6 @@ impl Callers {
         for slot in self.answered.drain(..) {
             let stream = &mut self.streams[slot];
             stream.unanswered -= stream.replies.len();
-            // They may wait long for a caller that does not read, and it is charged by their number.
-            if 2 * stream.replies.len() < stream.replies.capacity() {
-                stream.replies.shrink_to_fit();
-            }
             let _ = stream.outlet.replies.send(std::mem::take(&mut stream.replies));
             if stream.unanswered == 0 {
                 self.stream_slots.remove(&self.streams.remove(slot).outlet.id);
@@ -274,7 +311,8 @@ mod tests {
         for (turn, tags) in [(&[4, 2, 0][..], [u64::MAX, 10]), (&[1, 3][..], [11, 12])] {
             turn.iter().for_each(|&at| callers.reply(tickets[at], Reply::Conflict, Instant::now()));
             callers.end_turn();
-            assert_eq!(received.try_recv().unwrap(), tags.map(|tag| (tag, Reply::Conflict)));
+            let replies = Vec::from_iter(received.try_recv().unwrap().into_each());
+            assert_eq!(replies, tags.map(|tag| (tag, Reply::Conflict)));
         }
         assert_eq!(answer.try_recv(), Ok(Reply::Conflict));
         assert!(callers.waiting.is_empty() && callers.streams.is_empty());

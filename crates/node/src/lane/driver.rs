@@ -89,11 +89,6 @@ impl Work for Driver {
         }
 
         let turned = Instant::now();
-        for effect in &effects {
-            if let Effect::Reply { ticket, .. } = effect {
-                self.callers.prefetch(*ticket);
-            }
-        }
         effects.drain(..).for_each(|effect| self.perform(effect, rounds, turned));
         self.effects = effects;
         self.send(rounds, began);
@@ -194,6 +189,11 @@ impl Driver {
             Effect::Reply { ticket, reply } => {
                 self.has_replied = true;
                 self.callers.reply(ticket, reply, now);
+            }
+            Effect::Replies(replies) => {
+                self.has_replied = true;
+                self.callers.reply_to_all(&replies, now);
+                self.engine.recycle_replies(replies);
             }
             Effect::Send { to, frame, .. } if to.node == self.me.node => {
                 if !self.node.lanes.frame(self.me, to.lane, &frame, false) {

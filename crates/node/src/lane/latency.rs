@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_api::pb;
-use meridian_model::Reply;
+use meridian_model::{Reply, UsualReply};
 
 /// The buckets' upper bounds. One more bucket takes the rest.
 pub const BOUNDS_MICROS: [u64; 20] = [
@@ -63,6 +63,11 @@ impl Latencies {
             Reply::Balances { .. } => self.reads.record(latency),
             _ => {}
         }
+    }
+
+    #[inline(always)]
+    pub fn record_usual(&mut self, reply: UsualReply, latency: Latency) {
+        if reply.is_transfer() { &mut self.transfers } else { &mut self.reads }.record(latency)
     }
 
     pub fn add(&mut self, other: &Self) {

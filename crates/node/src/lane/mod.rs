@@ -28,7 +28,7 @@ use tokio::sync::watch;
 use crate::crew::Crew;
 use crate::pace::SharedPeriod;
 use callers::Callers;
-pub use callers::{Outlet, Submission, Tagged};
+pub use callers::{Outlet, Submission};
 pub use driver::{Common, Driver};
 use inbox::Inbox;
 pub use latency::{BOUNDS_MICROS, Histogram, Latencies};

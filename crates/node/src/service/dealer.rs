@@ -13,7 +13,7 @@ use meridian_time::Span;
 use super::exchange::WideReads;
 use super::meters::Caller;
 use super::pile::Pile;
-use crate::lane::{Outlet, Submission, Tagged};
+use crate::lane::{Outlet, Submission};
 
 /// What the requests of a pile have in common, besides their lane.
 #[derive(Clone, Copy)]
@@ -70,7 +70,7 @@ pub struct Dealer<'a, L, K> {
     piles: Vec<Pile>,
     /// By how many milliseconds the batch that is being dealt is older than the newest.
     pub older: u32,
-    failed: Tagged,
+    failed: Vec<(u64, Reply)>,
     refused: Duration,
 }
 
@@ -210,7 +210,7 @@ impl<L, K> Dealer<'_, L, K> {
     }
 
     /// Submits the rest. Returns the items that have failed, and how long those that a limit refused would have taken.
-    pub fn finish(mut self) -> (Tagged, Duration) {
+    pub fn finish(mut self) -> (Vec<(u64, Reply)>, Duration) {
         let lanes = 0..self.small.len();
         lanes.clone().for_each(|lane| self.submit_small(lane));
         for sort in Sort::all().take(self.piles.len().div_ceil(lanes.len())) {

@@ -21,7 +21,7 @@ use futures_util::{FutureExt, Stream, StreamExt};
 use meridian_api::{AnswersBuilder, Malformed, Spacing, Transit, pb};
 use meridian_cluster::Role;
 use meridian_model::limits::{ITEM_BYTES, Limit, PAUSE_MAX, SUBMISSION_WEIGHT, UNANSWERED_ITEMS};
-use meridian_model::{Refusal, Reply};
+use meridian_model::{Refusal, Replies};
 use meridian_time::Monotonic;
 use slab::Slab;
 use tokio::sync::mpsc;
@@ -32,7 +32,7 @@ use super::access::Denial;
 use super::dealer::Deal;
 use super::door::{self, Kind, Pass, Work};
 use super::meters::Caller;
-use crate::lane::{FULL, Outlet, Tagged};
+use crate::lane::{FULL, Outlet};
 use crate::port::Charge;
 
 /// Batches are gathered until they hold this many, which still fit in the processor's cache.
@@ -45,11 +45,11 @@ pub struct Exchange {
     end: Option<Result<(), Status>>,
     /// The next batch, while the connection has no memory for its items.
     held: Option<Box<pb::Batch>>,
-    replies: Replies,
+    replies: Mailbox,
     token_end: BoxFuture<'static, Denial>,
     wide: Option<Box<WideReads>>,
     /// Replies taken from a channel that did not fit in the last message.
-    unpacked: std::vec::IntoIter<(u64, Reply)>,
+    unpacked: Replies,
     unanswered: usize,
     /// For what it took while it had nothing unanswered, until the first answer to that.
     pass: Option<Pass>,
@@ -64,12 +64,13 @@ pub struct Exchange {
     pause: Option<Pin<Box<Sleep>>>,
 }
 
-pub struct Replies {
+/// Where a caller's replies arrive.
+pub struct Mailbox {
     pub outlet: Outlet,
-    pub receiver: mpsc::UnboundedReceiver<Tagged>,
+    pub receiver: mpsc::UnboundedReceiver<Replies>,
 }
 
-impl Replies {
+impl Mailbox {
     pub fn new() -> Self {
         static OUTLETS: AtomicU64 = AtomicU64::new(0);
         let (replies, receiver) = mpsc::unbounded_channel();
@@ -80,7 +81,7 @@ impl Replies {
 /// Reads whose answers may be large. They travel under tags of our own, so that the memory of each
 /// is known when it is answered: a client's tags need not differ.
 pub struct WideReads {
-    replies: Replies,
+    replies: Mailbox,
     /// The client's tag and the bytes, by our tag.
     waiting: Slab<(u64, usize)>,
     bytes: usize,
@@ -95,9 +96,9 @@ impl Exchange {
             batches,
             end: None,
             held: None,
-            replies: Replies::new(),
+            replies: Mailbox::new(),
             wide: None,
-            unpacked: Vec::new().into_iter(),
+            unpacked: Replies::default(),
             unanswered: 0,
             pass: None,
             opened: Instant::now(),
@@ -136,7 +137,8 @@ impl Exchange {
                     let why = Limit::ConnectionMemory.to_string();
                     self.end = Some(Err(Status::resource_exhausted(why)));
                 } else {
-                    self.held = Some(Box::new(batch));
+                    // A copy has no spare room, which would not be charged.
+                    self.held = Some(Box::new(batch.clone()));
                 }
                 break;
             }
@@ -203,22 +205,32 @@ impl Exchange {
         }
         // In parts, whose memory goes back as they are answered.
         for part in failed.chunks(SUBMISSION_WEIGHT) {
-            replies.outlet.replies.send(part.to_vec()).expect("we hold the receiver");
+            replies
+                .outlet
+                .replies
+                .send(part.iter().cloned().collect())
+                .expect("we hold the receiver");
         }
     }
 
     fn pack(&mut self, context: &mut Context, answers: &mut AnswersBuilder) {
         while !answers.is_full() {
-            if let Some((tag, reply)) = self.unpacked.next() {
+            if self.pass.is_none()
+                && let Some((tag, reply)) = self.unpacked.pop_usual()
+            {
+                answers.push_usual(tag, reply);
+                self.unanswered -= 1;
+            } else if let Some((tag, reply)) = self.unpacked.pop() {
                 self.pass.take().inspect(|&pass| door::finish(Instant::now(), pass, &reply));
                 answers.push(tag, reply);
                 self.unanswered -= 1;
             } else if let Poll::Ready(Some(replies)) = self.replies.receiver.poll_recv(context) {
-                self.unpacked = replies.into_iter();
+                replies.prefetch();
+                self.unpacked = replies;
             } else if let Some(replies) = self.wide.as_mut().and_then(|it| it.answered(context)) {
-                self.unpacked = replies.into_iter();
+                self.unpacked = replies;
             } else {
-                self.unpacked = Vec::new().into_iter();
+                self.unpacked = Replies::default();
                 break;
             }
         }
@@ -241,7 +253,7 @@ fn checked(batch: Result<pb::Batch, Status>) -> Result<pb::Batch, Status> {
 
 impl WideReads {
     pub fn new() -> Box<Self> {
-        Box::new(Self { replies: Replies::new(), waiting: Slab::new(), bytes: 0 })
+        Box::new(Self { replies: Mailbox::new(), waiting: Slab::new(), bytes: 0 })
     }
 
     pub fn outlet(&self) -> &Outlet {
@@ -256,16 +268,16 @@ impl WideReads {
     }
 
     /// Under their client's tags again.
-    fn answered(&mut self, context: &mut Context) -> Option<Tagged> {
-        let Poll::Ready(Some(mut replies)) = self.replies.receiver.poll_recv(context) else {
+    fn answered(&mut self, context: &mut Context) -> Option<Replies> {
+        let Poll::Ready(Some(replies)) = self.replies.receiver.poll_recv(context) else {
             return None;
         };
-        for (tag, _) in &mut replies {
-            let bytes;
-            (*tag, bytes) = self.waiting.remove(*tag as usize);
+        let retag = |(ours, reply)| {
+            let (tag, bytes) = self.waiting.remove(ours as usize);
             self.bytes -= bytes;
-        }
-        Some(replies)
+            (tag, reply)
+        };
+        Some(replies.into_each().map(retag).collect())
     }
 }
 
@@ -274,7 +286,7 @@ impl Stream for Exchange {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         // A batch can hold far more items than a message of answers, so a backlog goes first.
-        let mut answers = AnswersBuilder::with_room(self.unanswered.min(DEALT_ITEMS_MAX) / 8);
+        let mut answers = AnswersBuilder::default();
         self.pack(context, &mut answers);
         if self.end.is_none()
             && let Poll::Ready(denial) = self.token_end.poll_unpin(context)

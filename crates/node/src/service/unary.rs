@@ -27,7 +27,7 @@ use tonic::Status;
 use super::access::Permit;
 use super::bodies::PREFIX_BYTES;
 use super::door::{self, Kind, Pass};
-use super::exchange::Replies;
+use super::exchange::Mailbox;
 use super::ledger::{balances_reply, transfer_reply};
 use super::pile::Pile;
 use super::session::Outgoing;
@@ -145,7 +145,7 @@ async fn serve(
     lanes: Arc<Lanes>,
     under_way: Arc<AtomicUsize>,
 ) {
-    let (mut replies, mut waiting) = (Replies::new(), Slab::<Waiting>::new());
+    let (mut replies, mut waiting) = (Mailbox::new(), Slab::<Waiting>::new());
     let (mut came, mut piles) = (Vec::new(), vec![Pile::default(); lanes.count()]);
     loop {
         tokio::select! {
@@ -172,7 +172,7 @@ async fn serve(
             Some(answered) = replies.receiver.recv() => {
                 under_way.fetch_sub(answered.len(), Relaxed);
                 let (is_sick, now) = (lanes.are_best_avoided(), Instant::now());
-                for (tag, reply) in answered {
+                for (tag, reply) in answered.into_each() {
                     let call = waiting.remove(tag as usize);
                     door::finish(now, call.pass, &reply);
                     call.answer(reply, is_sick);

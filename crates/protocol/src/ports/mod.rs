@@ -23,8 +23,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meridian_model::{
-    CommitWait, Conditions, Endpoint, GroupId, NodeId, Reply, Request, SmallRequests, Topology,
-    WriteOffOrder,
+    CommitWait, Conditions, Endpoint, GroupId, NodeId, Replies, Reply, Request, SmallRequests,
+    Topology, WriteOffOrder,
 };
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
@@ -341,6 +341,8 @@ pub enum Effect {
         ticket: Ticket,
         reply: Reply,
     },
+    /// The same for many, by their tickets. They may be given back with `Engine::recycle_replies`.
+    Replies(Replies),
     /// `to` may be another lane of this node.
     Send {
         to: Endpoint,

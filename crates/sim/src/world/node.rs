@@ -268,6 +268,9 @@ impl World {
         let had_input = !lane.inbox.is_empty();
         (0..4).for_each(|_| _ = lane.engine.read_in_bulk());
         let wait = lane.engine.turn(reading, lane.inbox.drain(..), &mut effects);
+        if let Some(Effect::Replies(all)) = effects.pop_if(|it| matches!(it, Effect::Replies(_))) {
+            effects.extend(all.into_each().map(|(ticket, reply)| Effect::Reply { ticket, reply }));
+        }
         lane.idle_turns = if had_input || !effects.is_empty() { 0 } else { lane.idle_turns + 1 };
         if self.has_ended_in_store(me.node) {
             return Vec::new();
@@ -338,6 +341,7 @@ impl World {
         self.keep_specimens_of(&effect);
         match effect {
             Effect::Reply { ticket, reply } => self.take_reply(me, ticket as usize, reply),
+            Effect::Replies(_) => unreachable!("they are carried out one by one"),
             Effect::Send { to, frame, direct, .. } => {
                 if direct {
                     self.direct_links.insert((me.node.min(to.node), me.node.max(to.node)));

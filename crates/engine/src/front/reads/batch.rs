@@ -235,7 +235,7 @@ impl Batch {
     }
 
     #[inline(always)]
-    pub fn wallets_of(&self, read: u16) -> impl Iterator<Item = &Place> + Clone {
+    pub fn wallets_of(&self, read: u16) -> impl ExactSizeIterator<Item = &Place> {
         let Read { first_use, uses, .. } = self.reads[usize::from(read)];
         let uses = &self.uses[first_use.into()..][..uses.into()];
         uses.iter().map(|it| &self.places[usize::from(it.place)])

@@ -423,15 +423,13 @@ fn to_gate(lane: &mut Lane, batch: &mut Batch, leaving: Leaving) {
 
 #[inline(always)]
 fn send_off(lane: &mut Lane, batch: &mut Batch, Leaving { read, at, unknown }: Leaving) {
-    let answer = match unknown {
-        None => Reply::Balances {
-            timestamp: at,
-            balances: batch.wallets_of(read).map(|it| it.known.balance).collect(),
-        },
-        Some(place) => Reply::Failed(
-            Invalid::UnknownWallet { wallet: batch.places[usize::from(place)].wallet }.into(),
-        ),
-    };
-    reply(lane, batch.reads[usize::from(read)].admitted.ticket, answer);
+    let ticket = batch.reads[usize::from(read)].admitted.ticket;
+    if let Some(place) = unknown {
+        let wallet = batch.places[usize::from(place)].wallet;
+        reply(lane, ticket, Reply::Failed(Invalid::UnknownWallet { wallet }.into()));
+    } else {
+        lane.turn.counters.reads += 1;
+        lane.replies.push_usual(ticket, at, batch.wallets_of(read).map(|it| it.known.balance));
+    }
     batch.unfinished -= 1;
 }
