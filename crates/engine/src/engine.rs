@@ -286,6 +286,7 @@ impl<D: Disk> Engine<D> {
         let mut batch = std::mem::take(&mut self.next_batch);
         self.lane.turn.counters.batches += u64::from(!batch.is_empty());
         self.waiting = 0;
+        batch.first().inspect(|it| it.small.prefetch());
         let mut rest = batch.drain(..);
         while let Some(requests) = rest.next() {
             if let Some(next) = rest.as_slice().first() {
@@ -300,11 +301,8 @@ impl<D: Disk> Engine<D> {
     }
 
     fn take_requests(&mut self, mut requests: Requests) {
-        let mut ticket = requests.first_ticket;
-        for (request, conditions) in requests.small.iter() {
-            self.front.accept_small(&mut self.lane, ticket, request, requests.time_of(conditions));
-            ticket += 1;
-        }
+        self.front.accept_small(&mut self.lane, &requests);
+        let ticket = requests.first_ticket + requests.small.len() as Ticket;
         for (at, request) in std::mem::take(&mut requests.requests).into_iter().enumerate() {
             let time = requests.time_of(requests.conditions.get(at).copied().unwrap_or_default());
             self.front.accept(&mut self.lane, ticket + at as Ticket, request, time);
@@ -567,9 +565,6 @@ impl<D: Disk> Engine<D> {
         match message {
             Message::Ledger { group, message } => {
                 self.groups.get(*group).inspect(|group| group.prefetch(message, step));
-            }
-            Message::Confirmed { batch, .. } if step == 1 => {
-                batch.rows.iter().for_each(|it| self.front.prefetch_row(it.call))
             }
             Message::Answer { call, .. } if step == 1 => self.front.prefetch(*call),
             _ => {}

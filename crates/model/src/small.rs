@@ -1,10 +1,11 @@
-//! The requests that make up nearly all traffic. They travel from a stream to a lane as columns, and never become a
+//! The requests that make up nearly all traffic. They travel from a stream to a lane as bytes, and never become a
 //! [`Request`] unless something unusual happens to them.
 
 use meridian_time::Timestamp;
 
 use crate::limits::{LEGS_PER_WEIGHT, SMALL_READ_WALLETS};
-use crate::{Currency, Identity, Leg, PlainTransfer, ReadAt, Request, WalletId};
+use crate::packing::Unpacker;
+use crate::{Few, Identity, Leg, PlainTransfer, ReadAt, Request, WalletId};
 
 /// A strong or leased read of one wallet or a few.
 #[derive(Clone, Copy, Debug)]
@@ -38,14 +39,6 @@ impl<'a> SmallRequest<'a> {
                 it.plain().map(Self::Transfer)
             }
             _ => None,
-        }
-    }
-
-    #[inline(always)]
-    pub fn for_each_wallet(self, mut each: impl FnMut(WalletId)) {
-        match self {
-            Self::Read(read) => read.wallets.iter().for_each(|&it| each(it)),
-            Self::Transfer(transfer) => transfer.legs.iter().for_each(|it| each(it.wallet)),
         }
     }
 
@@ -89,65 +82,126 @@ pub struct Conditions {
     pub seen: Timestamp,
 }
 
-#[derive(Clone, Copy)]
-enum Shape {
-    Read { wallets: u8, is_leased: bool },
-    Transfer { identity: Identity, legs: u8, currency: Option<Currency>, reference: u16 },
+/// A [`SmallRequest`] where it lies among [`SmallRequests`].
+#[derive(Clone, Copy, Debug)]
+pub enum PackedRequest<'a> {
+    Read { wallets: &'a [[u8; 8]], is_leased: bool },
+    Transfer(PackedTransfer<'a>),
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct PackedTransfer<'a> {
+    pub identity: Identity,
+    length: usize,
+    /// Its content and all that follows, which makes its numbers quicker to read.
+    bytes: &'a [u8],
+}
+
+impl<'a> PackedTransfer<'a> {
+    /// As [`put_content`](crate::packing::put_content) writes it, and so as a section takes it.
+    #[inline(always)]
+    pub fn content(self) -> &'a [u8] {
+        &self.bytes[..self.length]
+    }
+
+    #[inline(always)]
+    pub fn legs(self) -> impl Iterator<Item = Leg> {
+        let mut input = Unpacker(self.bytes);
+        (0..input.leg_count().expect(PACKED)).map(move |_| input.leg().expect(PACKED))
+    }
+}
+
+impl From<PackedRequest<'_>> for Request {
+    fn from(packed: PackedRequest) -> Self {
+        match packed {
+            PackedRequest::Transfer(it) => {
+                Self::Transfer(Unpacker(it.content()).transfer(it.identity).expect(PACKED))
+            }
+            PackedRequest::Read { wallets, is_leased } => {
+                let wallets: Few<_> = wallets.iter().map(|&it| u64::from_ne_bytes(it)).collect();
+                SmallRequest::Read(SmallRead { wallets: &wallets, is_leased }).into()
+            }
+        }
+    }
+}
+
+const PACKED: &str = "we have packed it";
+
+/// The first byte of each record.
+const STRONG_READ: u8 = 0;
+const LEASED_READ: u8 = 1;
+const TRANSFER: u8 = 2;
+/// They hold for the requests that follow.
+const CONDITIONS: u8 = 3;
+
+/// Requests back to back in one buffer, which is all that passes from the core of their stream to that of their lane.
+/// A transfer is spelled here once, and its content is then only copied, as far as the books.
 #[derive(Clone, Default)]
 pub struct SmallRequests {
-    heads: Vec<(Shape, Conditions)>,
-    wallets: Vec<WalletId>,
-    legs: Vec<Leg>,
-    references: String,
+    bytes: Vec<u8>,
+    /// Of the last.
+    conditions: Conditions,
+    len: usize,
     weight: usize,
+    has_transfers: bool,
 }
 
 impl SmallRequests {
+    /// For so many of the usual size.
     pub fn reserve(&mut self, (transfers, reads): (usize, usize)) {
-        self.heads.reserve_exact(transfers + reads);
-        self.wallets.reserve_exact(2 * reads);
-        self.legs.reserve_exact(5 * transfers / 2);
+        self.bytes.reserve_exact(48 * transfers + 20 * reads + 32);
+    }
+
+    /// It keeps its memory.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        *self = Self { bytes: std::mem::take(&mut self.bytes), ..Self::default() };
     }
 
     #[inline]
     pub fn has_transfers(&self) -> bool {
-        !self.legs.is_empty()
+        self.has_transfers
     }
 
     #[inline(always)]
     pub fn push(&mut self, request: SmallRequest, conditions: Conditions) {
-        self.weight += request.weight();
-        let shape = match request {
+        let out = &mut self.bytes;
+        crate::prefetch_end(out);
+        if conditions != self.conditions {
+            self.conditions = conditions;
+            out.push(CONDITIONS);
+            out.extend_from_slice(&conditions.millis_left.to_ne_bytes());
+            out.extend_from_slice(&conditions.seen.as_nanos().to_ne_bytes());
+        }
+        match request {
             SmallRequest::Read(SmallRead { wallets, is_leased }) => {
-                wallets.iter().for_each(|&wallet| self.wallets.push(wallet));
-                Shape::Read { wallets: wallets.len() as u8, is_leased }
+                let kind = if is_leased { LEASED_READ } else { STRONG_READ };
+                out.extend_from_slice(&[kind, wallets.len() as u8]);
+                wallets.iter().for_each(|it| out.extend_from_slice(&it.to_ne_bytes()));
             }
-            SmallRequest::Transfer(PlainTransfer { identity, legs, currency, reference }) => {
-                legs.iter().for_each(|&leg| self.legs.push(leg));
-                if !reference.is_empty() {
-                    self.references.push_str(reference);
-                }
-                Shape::Transfer {
-                    identity,
-                    legs: legs.len() as u8,
-                    currency,
-                    reference: reference.len() as u16,
-                }
+            SmallRequest::Transfer(transfer) => {
+                let (Identity { owner, id }, mut head) = (transfer.identity, [TRANSFER; 27]);
+                head[1..9].copy_from_slice(&owner.to_ne_bytes());
+                head[9..25].copy_from_slice(&id.to_ne_bytes());
+                out.extend_from_slice(&head);
+                let start = out.len();
+                transfer.put_content(out);
+                let length = u16::try_from(out.len() - start).expect("it is small");
+                out[start - 2..start].copy_from_slice(&length.to_ne_bytes());
+                self.has_transfers = true;
             }
-        };
-        self.heads.push((shape, conditions));
+        }
+        (self.len, self.weight) = (self.len + 1, self.weight + request.weight());
     }
 
     #[inline]
     pub fn len(&self) -> usize {
-        self.heads.len()
+        self.len
     }
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.heads.is_empty()
+        self.len == 0
     }
 
     #[inline]
@@ -155,34 +209,61 @@ impl SmallRequests {
         self.weight
     }
 
-    /// Hints that they are about to be read, by another thread than wrote them.
+    /// Hints that the first few are about to be read, by another thread than wrote them. [`Self::iter`] does the rest.
     pub fn prefetch(&self) {
-        crate::prefetch_all(&self.heads);
-        crate::prefetch_all(&self.wallets);
-        crate::prefetch_all(&self.legs);
+        crate::prefetch_all(&self.bytes[..self.bytes.len().min(AHEAD_BYTES)]);
     }
 
     #[inline(always)]
-    pub fn iter(&self) -> impl Iterator<Item = (SmallRequest<'_>, Conditions)> {
-        let (mut all_wallets, mut all_legs) = (&self.wallets[..], &self.legs[..]);
-        let mut references = self.references.as_str();
-        self.heads.iter().map(move |&(shape, conditions)| {
-            let request = match shape {
-                Shape::Read { wallets: count, is_leased } => {
-                    let wallets;
-                    (wallets, all_wallets) = all_wallets.split_at(count.into());
-                    SmallRequest::Read(SmallRead { wallets, is_leased })
-                }
-                Shape::Transfer { identity, legs: count, currency, reference: bytes } => {
-                    let (legs, mut reference);
-                    ((legs, all_legs), reference) = (all_legs.split_at(count.into()), "");
-                    if bytes > 0 {
-                        (reference, references) = references.split_at(bytes.into());
-                    }
-                    SmallRequest::Transfer(PlainTransfer { identity, legs, currency, reference })
-                }
+    pub fn iter(&self) -> impl Iterator<Item = (PackedRequest<'_>, Conditions)> {
+        let (mut input, mut conditions) = (Unpacker(&self.bytes), Conditions::default());
+        std::iter::from_fn(move || {
+            crate::prefetch_beyond(input.0.first()?, AHEAD_BYTES);
+            let [mut kind] = input.array()?;
+            if kind == CONDITIONS {
+                conditions.millis_left = u32::from_ne_bytes(input.array()?);
+                conditions.seen = Timestamp::from_nanos(i64::from_ne_bytes(input.array()?));
+                [kind] = input.array()?;
+            }
+            let request = if kind == TRANSFER {
+                let owner = u64::from_ne_bytes(input.array()?);
+                let identity = Identity { owner, id: u128::from_ne_bytes(input.array()?) };
+                let (length, bytes) = (u16::from_ne_bytes(input.array()?).into(), input.0);
+                input.bytes(length)?;
+                PackedRequest::Transfer(PackedTransfer { identity, length, bytes })
+            } else {
+                let [count] = input.array()?;
+                let wallets = input.bytes(8 * usize::from(count))?.as_chunks().0;
+                PackedRequest::Read { wallets, is_leased: kind == LEASED_READ }
             };
-            (request, conditions)
+            Some((request, conditions))
         })
+    }
+}
+
+/// About twenty requests, which take as long to start as a line takes to come from another core.
+const AHEAD_BYTES: usize = 1 << 10;
+
+#[test]
+fn requests_come_back_as_they_were_with_their_conditions() {
+    let legs = [Leg { wallet: 3, change: -i64::MAX }, Leg { wallet: u64::MAX, change: i64::MAX }];
+    let transfer = |reference: &str| {
+        let currency = "EUR".parse().ok();
+        crate::Transfer::new(!0, None, legs.into_iter().collect(), currency, reference.into())
+    };
+    let read = |count: u64, at| Request::Balances { wallets: (7..7 + count).collect(), at };
+    let late = Conditions { millis_left: u32::MAX, seen: Timestamp::from_nanos(-1) };
+    let all = [
+        (read(1, ReadAt::Strong), Conditions::default()),
+        (Request::Transfer(transfer("é").unwrap()), late),
+        (read(16, ReadAt::Leased), late),
+        (Request::Transfer(transfer("").unwrap()), Conditions::default()),
+    ];
+    let mut packed = SmallRequests::default();
+    for count in [2, 4, 0] {
+        packed.clear();
+        all[..count].iter().for_each(|it| packed.push(SmallRequest::of(&it.0).unwrap(), it.1));
+        let back = Vec::from_iter(packed.iter().map(|(it, conditions)| (it.into(), conditions)));
+        assert_eq!((&back[..], packed.len()), (&all[..count], count));
     }
 }

@@ -10,7 +10,7 @@
 //! get into a log. The front has only older readings to compare with, but no answer rests on that.
 
 use meridian_links::Peers;
-use meridian_model::{GroupId, NodeId, PlainTransfer, Transfer};
+use meridian_model::{GroupId, Leg, NodeId, Transfer, WalletId};
 use meridian_protocol::{Turn, timing};
 use meridian_time::{Interval, Span, Timestamp};
 
@@ -37,13 +37,13 @@ impl TimeOrder {
         &self,
         turn: &Turn,
         peers: &Peers,
-        transfer: PlainTransfer,
+        (owning_wallet, legs): (WalletId, &[Leg]),
         (owner, groups): (GroupId, impl Iterator<Item = GroupId>),
     ) -> bool {
         let Some(leader) = peers.routes.leader(owner) else { return false };
         self.may_hasten(turn)
             && self.needs_second_clock(turn)
-            && debits_only_its_owner(transfer)
+            && debits_only(owning_wallet, legs)
             && match leader.node == turn.config.me.node {
                 true => near_participant(turn, peers, owner, groups).is_some(),
                 false => self.may_pair(turn, peers, leader.node),
@@ -150,10 +150,10 @@ fn is_near(turn: &Turn, peers: &Peers, node: NodeId) -> bool {
 /// could be declined, and a round of replication would be lost.
 #[inline]
 fn is_simple(transfer: &Transfer) -> bool {
-    transfer.plain().is_some_and(debits_only_its_owner)
+    transfer.plain().is_some_and(|it| debits_only(it.identity.owner, it.legs))
 }
 
 #[inline(always)]
-fn debits_only_its_owner(transfer: PlainTransfer) -> bool {
-    transfer.legs.iter().all(|leg| leg.change >= 0 || leg.wallet == transfer.identity.owner)
+fn debits_only(owner: WalletId, legs: &[Leg]) -> bool {
+    legs.iter().all(|leg| leg.change >= 0 || leg.wallet == owner)
 }

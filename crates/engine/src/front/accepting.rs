@@ -1,11 +1,13 @@
 //! A request's way in: it is checked, and then starts, waits for [admission](super::admission) or is refused.
 
+use std::hint::select_unpredictable;
+
 use meridian_model::limits::SMALL_READ_WALLETS;
 use meridian_model::{
-    GroupId, Invalid, OPEN_WALLETS_MAX, Overload, READ_WALLETS_MAX, Refusal, Reply, Request,
-    Sharding, SmallRequest,
+    Conditions, GroupId, Invalid, Leg, OPEN_WALLETS_MAX, Overload, PackedRequest, READ_WALLETS_MAX,
+    Refusal, Reply, Request, Sharding, SmallRequest,
 };
-use meridian_protocol::ports::{RequestTime, Safeguard, Ticket, TokenId};
+use meridian_protocol::ports::{RequestTime, Requests, Safeguard, Ticket, TokenId};
 use meridian_time::{Monotonic, Span};
 
 use super::admission::{AdmissionDecision, leaders};
@@ -18,60 +20,74 @@ use crate::lane::Lane;
 
 impl Front {
     /// One that can start at once goes straight to its batch. Any other is unpacked, and waits or is refused as all requests are.
-    #[inline(always)]
-    pub fn accept_small(
-        &mut self,
-        lane: &mut Lane,
-        ticket: Ticket,
-        request: SmallRequest,
-        time: RequestTime,
-    ) {
-        let (now, counter, RequestTime { token, seen, .. }) =
-            (lane.turn.now, lane.turn.counter(), time);
-        if let Ok(own) = lane.order.clock
-            && seen < own.latest
-            && counter <= time.deadline
-            && !lane.peers.links.lags.any_unbearable(now)
+    pub fn accept_small(&mut self, lane: &mut Lane, requests: &Requests) {
+        let (now, counter, token) = (lane.turn.now, lane.turn.counter(), requests.time.token);
+        let (waited, mut wallets) = (counter - requests.time.sent, Wallets::default());
+        let terms_of = |lane: &Lane, conditions| {
+            let RequestTime { seen, deadline, .. } = requests.time_of(conditions);
+            let own =
+                lane.order.clock.ok().filter(|own| seen < own.latest && counter <= deadline)?;
+            let are_quick = !lane.peers.links.lags.any_unbearable(now);
+            are_quick.then(|| (own.latest + (deadline - counter), seen))
+        };
+        let mut last = None;
+        for (ticket, (request, conditions)) in (requests.first_ticket..).zip(requests.small.iter())
         {
-            let groups = &mut [0; _];
-            let groups = groups_of(lane, request, groups);
-            let window = leaders::riskiest(lane, groups.iter().copied()).expect("it has a wallet");
-            if let AdmissionDecision::Start =
-                self.admission.decide(now, window, token, counter - time.sent, self.started())
-            {
-                self.admission.start(now, window, token);
-                let deadline = own.latest + (time.deadline - counter);
-                let admitted = Admitted { ticket, token, deadline, seen, window: Some(window) };
-                return self.add_small(lane, admitted, request, groups);
+            let terms = match last {
+                Some((same, terms)) if same == conditions => terms,
+                _ => last.insert((conditions, terms_of(lane, conditions))).1,
+            };
+            if let Some((deadline, seen)) = terms {
+                wallets.take(lane, request);
+                let groups = wallets.groups().iter().copied();
+                let window = leaders::riskiest(lane, groups).expect("it has a wallet");
+                if let AdmissionDecision::Start =
+                    self.admission.decide(now, window, token, waited, self.started())
+                {
+                    self.admission.start(now, window, token);
+                    let admitted = Admitted { ticket, token, deadline, seen, window: Some(window) };
+                    self.add_small(lane, admitted, request, &wallets);
+                    continue;
+                }
             }
+            self.accept(lane, ticket, request.into(), requests.time_of(conditions));
         }
-        self.accept(lane, ticket, request.into(), time);
     }
 
-    /// `groups` are those of its wallets.
     #[inline(always)]
     fn add_small(
         &mut self,
         lane: &mut Lane,
         admitted: Admitted,
-        request: SmallRequest,
-        groups: &[GroupId],
+        request: PackedRequest,
+        known: &Wallets,
     ) {
         match request {
-            SmallRequest::Read(read) => self.add_read(lane, admitted, read, groups),
-            SmallRequest::Transfer(transfer) => {
-                let owners =
-                    transfer.legs.iter().position(|leg| leg.wallet == transfer.identity.owner);
-                let owner = groups[owners.expect("its owner has a leg")];
+            PackedRequest::Read { wallets, is_leased } => {
+                self.add_read(lane, admitted, (wallets, known.groups()), is_leased)
+            }
+            PackedRequest::Transfer(transfer) => {
                 let is_hasty = lane.order.may_hasten_plain(
                     &lane.turn,
                     &lane.peers,
-                    transfer,
-                    (owner, groups.iter().copied()),
+                    (transfer.identity.owner, &known.legs[..known.count]),
+                    (known.owners_group, known.groups().iter().copied()),
                 );
-                self.add_transfer(lane, admitted, transfer, owner, is_hasty)
+                self.add_transfer(lane, admitted, transfer, known.owners_group, is_hasty)
             }
         }
+    }
+
+    #[inline(never)]
+    fn add_single(&mut self, lane: &mut Lane, admitted: Admitted, request: SmallRequest) {
+        let (mut packed, mut wallets) = (std::mem::take(&mut self.scratch), Wallets::default());
+        packed.push(request, Conditions::default());
+        for (request, _) in packed.iter() {
+            wallets.take(lane, request);
+            self.add_small(lane, admitted, request, &wallets);
+        }
+        packed.clear();
+        self.scratch = packed;
     }
 
     #[inline(never)]
@@ -157,9 +173,7 @@ impl Front {
         self.admission.start(lane.turn.now, window, token);
         let admitted = Admitted { ticket, token, deadline, seen, window: Some(window) };
         if let Some(small) = SmallRequest::of(&request) {
-            let groups = &mut [0; _];
-            let groups = groups_of(lane, small, groups);
-            return self.add_small(lane, admitted, small, groups);
+            return self.add_single(lane, admitted, small);
         }
         let past = read_at(&request).filter(|&at| at < lane.order.proved_past(&lane.turn));
         let is_hasty = may_hasten(lane, &request);
@@ -207,18 +221,49 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
     if fits { Ok(()) } else { Err(Invalid::Oversized) }
 }
 
-#[inline(always)]
-fn groups_of<'a>(
-    lane: &Lane,
-    request: SmallRequest,
-    room: &'a mut [GroupId; SmallRequest::WALLETS_MAX],
-) -> &'a [GroupId] {
-    let (sharding, mut count) = (lane.turn.config.topology.sharding, 0);
-    request.for_each_wallet(|wallet| {
-        room[count] = sharding.group_of(wallet);
-        count += 1;
-    });
-    &room[..count]
+/// Those of one small request.
+struct Wallets {
+    count: usize,
+    groups: [GroupId; SmallRequest::WALLETS_MAX],
+    /// These two are a transfer's.
+    legs: [Leg; SmallRequest::WALLETS_MAX],
+    owners_group: GroupId,
+}
+
+impl Default for Wallets {
+    fn default() -> Self {
+        Self { count: 0, groups: [0; _], legs: [Leg { wallet: 0, change: 0 }; _], owners_group: 0 }
+    }
+}
+
+impl Wallets {
+    #[inline(always)]
+    fn take(&mut self, lane: &Lane, request: PackedRequest) {
+        let (sharding, mut count) = (lane.turn.config.topology.sharding, 0);
+        match request {
+            PackedRequest::Read { wallets, .. } => {
+                for &wallet in wallets {
+                    self.groups[count] = sharding.group_of(u64::from_ne_bytes(wallet));
+                    count += 1;
+                }
+            }
+            PackedRequest::Transfer(transfer) => {
+                for leg in transfer.legs() {
+                    let (group, is_owners) =
+                        (sharding.group_of(leg.wallet), leg.wallet == transfer.identity.owner);
+                    self.owners_group = select_unpredictable(is_owners, group, self.owners_group);
+                    (self.groups[count], self.legs[count]) = (group, leg);
+                    count += 1;
+                }
+            }
+        }
+        self.count = count;
+    }
+
+    #[inline(always)]
+    fn groups(&self) -> &[GroupId] {
+        &self.groups[..self.count]
+    }
 }
 
 fn may_hasten(lane: &Lane, request: &Request) -> bool {
@@ -228,7 +273,7 @@ fn may_hasten(lane: &Lane, request: &Request) -> bool {
         sharding.group_of(transfer.identity.owner),
         transfer.legs.iter().map(|it| sharding.group_of(it.wallet)),
     );
-    transfer
-        .plain()
-        .is_some_and(|it| lane.order.may_hasten_plain(&lane.turn, &lane.peers, it, groups))
+    transfer.plain().is_some_and(|it| {
+        lane.order.may_hasten_plain(&lane.turn, &lane.peers, (it.identity.owner, it.legs), groups)
+    })
 }

@@ -25,13 +25,15 @@ pub struct Advance {
 }
 
 impl Advance {
+    /// For so many commits.
     #[inline]
-    pub fn commit_took(&mut self, lane: &Lane, took: Span) {
+    pub fn commit_took(&mut self, lane: &Lane, took: Span, count: usize) {
         let batches_overlap =
             lane.turn.config.topology.regions > 1 || lane.turn.batching.starts_twice_a_period();
         let lingers = if batches_overlap { LINGERS_IF_BATCHES_OVERLAP } else { LINGERS_MAX };
         let (old, new) = (self.commit, took.min(lane.turn.batching.period.linger() * lingers));
-        self.commit = Span::from_nanos(old.as_nanos() + (new.as_nanos() - old.as_nanos()) / MEMORY);
+        let count = count as i64;
+        self.commit = old + Span::from_nanos((new - old).as_nanos() * count / (MEMORY - 1 + count));
     }
 
     /// Half of the usual commit, so that the quickest do not wait either.

@@ -25,12 +25,13 @@ impl Front {
         after: Timestamp,
         answer: Answer,
     ) {
-        if IdKind::of(id) == IdKind::Reads {
-            return self.slice_answered(lane, (from, group), id, after, &answer);
-        } else if self.answer_packed(lane, from, (group, id), after, &answer) {
-            return;
-        }
-        let Some(call) = self.calls.get(id) else { return };
+        let id = match IdKind::of(id) {
+            IdKind::Reads => return self.slice_answered(lane, (from, group), id, after, &answer),
+            IdKind::Row => self.answer_row(lane, from, (group, id), after, &answer),
+            IdKind::Call | IdKind::Section => Some(id),
+        };
+        let Some(call) = id.and_then(|it| self.calls.get(it)) else { return };
+        let id = call.id;
         if !call.could_get(group, after, &answer) {
             lane.turn.counters.frames_malformed += 1;
             return;
@@ -123,7 +124,7 @@ impl Front {
             Answer::Outcome(outcome) => {
                 // One that was decided before it was asked tells nothing of how long commits take.
                 if let Some(sent) = part.sent.filter(|_| after >= call.stamp) {
-                    self.advance.commit_took(lane, lane.turn.now - sent.at());
+                    self.advance.commit_took(lane, lane.turn.now - sent.at(), 1);
                 }
                 Reply::Transfer(outcome)
             }

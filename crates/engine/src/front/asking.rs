@@ -32,9 +32,10 @@ pub fn send(lane: &mut Lane, rounds: Option<&mut Rounds>, call: &mut Call, at: u
         let round = rounds.and_then(|it| it.join(lane, (call.id, group), to));
         let query = asking.query(&call.request, call.is_hasty, (call.is_unconfirmed, round), group);
         let (stamp, deadline) = (call.stamp, call.deadline);
+        let id = call.row_id.map_or(call.id, u64::from);
         let token = tag_for(&query, call.token);
         let ask = |call| LedgerMessage::Ask { call, stamp, deadline, query, token };
-        lane.peers.send_with(to, || Message::Ledger { group, message: ask(call.id) });
+        lane.peers.send_with(to, || Message::Ledger { group, message: ask(id) });
         lane.peers.sent_now(&lane.turn, group)
     });
     let part = &mut asking.parts[at];

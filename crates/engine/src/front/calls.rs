@@ -1,5 +1,7 @@
 //! The requests under way on a lane, and how each is split into questions for groups.
 
+use std::num::NonZeroU64;
+
 use meridian_links::Sent;
 use meridian_model::{
     Few, Found, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, WalletId,
@@ -15,6 +17,8 @@ use super::slots::{IdKind, Numbered};
 #[repr(align(64))]
 pub struct Call {
     pub id: CallId,
+    /// If it has been unpacked: the id that it had as a row, by which its leader still knows it.
+    pub row_id: Option<NonZeroU64>,
     pub ticket: Ticket,
     pub request: Request,
     pub arrived: Monotonic,
@@ -105,6 +109,7 @@ impl Call {
         let Admitted { ticket, token, deadline, seen, window } = admitted;
         Self {
             id,
+            row_id: None,
             ticket,
             request,
             arrived,

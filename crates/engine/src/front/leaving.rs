@@ -23,7 +23,7 @@ impl Front {
 
     fn leave(&mut self, lane: &mut Lane, id: CallId, now: Interval) {
         match IdKind::of(id) {
-            IdKind::Call => {}
+            IdKind::Call | IdKind::Row => {}
             IdKind::Reads => return self.let_reads_out(lane, id, now.earliest),
             IdKind::Section => return self.let_outcomes_out(lane, id, now.earliest),
         }
@@ -63,7 +63,9 @@ impl Front {
     /// Returns its ticket, and when it arrived.
     #[inline]
     pub(super) fn finish(&mut self, id: CallId) -> (Ticket, Monotonic) {
-        let &mut Call { ticket, arrived, .. } = self.calls.get(id).expect("a call ends once");
+        let &mut Call { ticket, arrived, row_id, .. } =
+            self.calls.get(id).expect("a call ends once");
+        row_id.inspect(|it| self.transfers.forget_unpacked(it.get()));
         self.calls.remove(id);
         (ticket, arrived)
     }

@@ -24,7 +24,7 @@ mod witness;
 
 use std::collections::BTreeSet;
 
-use meridian_model::{GroupId, Request};
+use meridian_model::{GroupId, Request, SmallRequests};
 use meridian_protocol::ports::{Ticket, TokenId};
 use meridian_protocol::wire::CallId;
 use meridian_time::{Monotonic, Timestamp};
@@ -72,6 +72,8 @@ pub struct Front {
     advance: Advance,
     has_more_to_resend: bool,
     revoked: BTreeSet<TokenId>,
+    /// For a small request that has come by itself, or has been queued.
+    scratch: SmallRequests,
 }
 
 impl Front {
@@ -95,6 +97,7 @@ impl Front {
             advance: Advance::default(),
             has_more_to_resend: false,
             revoked: BTreeSet::new(),
+            scratch: SmallRequests::default(),
         }
     }
 
@@ -104,22 +107,15 @@ impl Front {
 
     #[inline(always)]
     fn started(&self) -> usize {
-        self.calls.len() + self.reads.len() + self.transfers.at_gate()
+        self.calls.len() + self.reads.len() + self.transfers.len()
     }
 
     /// Hints that this call is about to be answered.
     #[inline]
     pub fn prefetch(&self, id: CallId) {
         if IdKind::of(id) == IdKind::Call {
-            self.transfers.prefetch(id);
             self.calls.prefetch(id);
         }
-    }
-
-    /// The same for one that is most likely a row of a section.
-    #[inline]
-    pub fn prefetch_row(&self, id: CallId) {
-        self.transfers.prefetch(id);
     }
 
     /// Ends this turn's batches of reads and its sections, which then seek their stamps.

@@ -12,20 +12,26 @@ const SLOT_BITS: u32 = 17;
 pub const CALLS_MAX: usize = 1 << SLOT_BITS;
 /// The top bits say what it names.
 const KIND_SHIFT: u32 = 62;
-/// For `look_at`: the slot is taken, and has no call yet.
-const RESERVED: Monotonic = Monotonic::from_nanos(i64::MAX - 1);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum IdKind {
     Call,
     Reads,
     Section,
+    /// A transfer that began as a row of a section.
+    Row,
 }
 
 impl IdKind {
     #[inline(always)]
     pub fn of(id: CallId) -> Self {
-        [Self::Call, Self::Reads, Self::Section, Self::Section][(id >> KIND_SHIFT) as usize]
+        [Self::Call, Self::Reads, Self::Section, Self::Row][(id >> KIND_SHIFT) as usize]
+    }
+
+    /// The id of this kind that has the low bits of `number`.
+    #[inline(always)]
+    pub fn id(self, number: u64) -> CallId {
+        number & ((1 << KIND_SHIFT) - 1) | (self as u64) << KIND_SHIFT
     }
 }
 
@@ -74,47 +80,21 @@ impl<T: Numbered> Slots<T> {
         self.slots.len() - self.free.len()
     }
 
-    /// How many it has, free or not.
-    pub fn slots(&self) -> usize {
-        self.slots.len()
-    }
-
     #[inline(always)]
     pub fn insert(&mut self, look_at: Monotonic, call: impl FnOnce(CallId) -> T) -> CallId {
-        let id = self.reserve();
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.look_at.push(look_at);
+            self.slots.len() as u32 - 1
+        }) as usize;
         if let [.., soon, _, _] = self.free[..] {
             prefetch_whole(&self.slots[soon as usize]);
         }
-        self.fill(id, look_at, || call(id));
-        id
-    }
-
-    /// Takes a slot, which is then to be [filled](Self::fill) or [released](Self::release).
-    #[inline(always)]
-    pub fn reserve(&mut self) -> CallId {
-        let slot = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            self.look_at.push(RESERVED);
-            self.slots.len() as u32 - 1
-        });
-        self.look_at[slot as usize] = RESERVED;
+        (self.look_at[slot], self.first_look_at) = (look_at, self.first_look_at.min(look_at));
         self.peak = self.peak.max(self.len());
-        self.next_id(slot as usize)
-    }
-
-    #[inline(always)]
-    pub fn fill(&mut self, id: CallId, look_at: Monotonic, call: impl FnOnce() -> T) -> &mut T {
-        let slot = Self::slot_of(id);
-        self.look_at[slot] = look_at;
-        self.first_look_at = self.first_look_at.min(look_at);
-        fill_vacant(&mut self.slots[slot], call());
-        self.slots[slot].as_mut().expect("it was just filled")
-    }
-
-    #[inline(always)]
-    pub fn release(&mut self, id: CallId) {
-        self.look_at[Self::slot_of(id)] = Monotonic::MAX;
-        self.free.push(Self::slot_of(id) as u32);
+        let id = self.next_id(slot);
+        fill_vacant(&mut self.slots[slot], call(id));
+        id
     }
 
     #[inline]
@@ -140,20 +120,20 @@ impl<T: Numbered> Slots<T> {
     #[inline(always)]
     fn vacate(&mut self, id: CallId) -> &mut Option<T> {
         assert!(self.get(id).is_some(), "a call ends once");
-        self.release(id);
+        self.look_at[Self::slot_of(id)] = Monotonic::MAX;
+        self.free.push(Self::slot_of(id) as u32);
         &mut self.slots[Self::slot_of(id)]
     }
 
     #[inline(always)]
-    pub fn slot_of(id: CallId) -> usize {
+    fn slot_of(id: CallId) -> usize {
         (id >> T::PLACE_BITS) as usize % CALLS_MAX
     }
 
     #[inline(always)]
     fn next_id(&mut self, slot: usize) -> CallId {
         self.count = self.count.wrapping_add(1);
-        let id = (self.count << SLOT_BITS | slot as u64) << T::PLACE_BITS;
-        id & ((1 << KIND_SHIFT) - 1) | (T::KIND as u64) << KIND_SHIFT
+        T::KIND.id((self.count << SLOT_BITS | slot as u64) << T::PLACE_BITS)
     }
 
     /// From now on every sweep looks at it.

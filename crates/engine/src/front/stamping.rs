@@ -32,7 +32,7 @@ impl Front {
     #[inline]
     pub(super) fn find(&mut self, id: CallId) -> Option<(Monotonic, bool)> {
         match IdKind::of(id) {
-            IdKind::Call => {
+            IdKind::Call | IdKind::Row => {
                 self.calls.get(id).map(|it| (it.arrived, it.request.is_ordered_by_clocks()))
             }
             IdKind::Reads => self.reads.get(id),
@@ -83,7 +83,7 @@ impl Front {
 
     pub(super) fn stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
         match IdKind::of(id) {
-            IdKind::Call => {}
+            IdKind::Call | IdKind::Row => {}
             IdKind::Reads => return self.stamp_reads(lane, id, stamp),
             IdKind::Section => return self.stamp_section(lane, id, stamp),
         }

@@ -54,7 +54,7 @@ impl Front {
         if !failed.is_empty() || has_read_failed || has_section_ended {
             let Self { calls, reads, transfers, .. } = self;
             let mut is_kept = |id| match IdKind::of(id) {
-                IdKind::Call => calls.get(id).is_some(),
+                IdKind::Call | IdKind::Row => calls.get(id).is_some(),
                 IdKind::Reads => reads.get(id).is_some(),
                 IdKind::Section => transfers.arrived(id).is_some(),
             };

@@ -1,6 +1,6 @@
 //! Small reads that share one timestamp, and the distinct wallets that they need of each group.
 
-use meridian_model::{Few, GroupId, WalletId};
+use meridian_model::{GroupId, WalletId, prefetch_all, prefetch_beyond, prefetch_end};
 use meridian_protocol::wire::{CallId, ReadMode, Sequence, Slice};
 use meridian_time::{Monotonic, Timestamp};
 
@@ -10,6 +10,7 @@ use crate::front::slots::{IdKind, Numbered};
 
 /// A wallet that comes up again within about so many others is asked for only once.
 const RECENT: usize = 256;
+const PLACES_IN_A_LINE: usize = 64 / size_of::<Place>();
 const NONE: u16 = u16::MAX;
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -30,8 +31,8 @@ pub enum Stage {
     Asking,
 }
 
+#[derive(Clone, Copy)]
 pub struct Read {
-    pub admitted: Admitted,
     first_use: u16,
     uses: u8,
     /// How many of those have no answer. It is zero too once the read has failed, left or gone to the gate.
@@ -55,18 +56,17 @@ pub struct Known {
 }
 
 impl Known {
-    pub const NOTHING: Self = Self { balance: 0, from: Timestamp::MAX, until: Timestamp::ZERO };
-
     #[inline(always)]
     pub fn is_something(&self) -> bool {
         self.from <= self.until
     }
 }
 
-pub struct Place {
-    pub wallet: WalletId,
-    pub known: Known,
-    pub slice: u16,
+/// A distinct wallet.
+#[derive(Clone, Copy)]
+struct Place {
+    /// That which asks for it, until it has its answer.
+    slice: u16,
     last_use: u16,
 }
 
@@ -96,9 +96,16 @@ pub struct Batch {
     pub seen: Timestamp,
     /// How many reads are still its own.
     pub unfinished: usize,
+    /// An answer goes from its place to its uses, and from those to their reads. These three are small, so that they
+    /// can be fetched whole, and what is needed only once lies apart.
     pub reads: Vec<Read>,
     uses: Vec<Use>,
-    pub places: Vec<Place>,
+    places: Vec<Place>,
+    /// By read.
+    pub admitted: Vec<Admitted>,
+    /// By place. What is known of one that has no answer is left over from another batch.
+    pub wallets: Vec<WalletId>,
+    known: Vec<Known>,
     pub slices: Vec<GroupSlice>,
     pub leaving: Vec<Leaving>,
 }
@@ -129,6 +136,8 @@ impl Batch {
     pub fn clear(&mut self) {
         (self.deadline, self.seen) = (Timestamp::ZERO, Timestamp::ZERO);
         self.reads.clear();
+        self.admitted.clear();
+        self.wallets.clear();
         self.uses.clear();
         self.places.clear();
         self.slices.clear();
@@ -146,29 +155,64 @@ impl Batch {
         &mut self,
         hints: &mut Hints,
         admitted: Admitted,
-        wallets: impl Iterator<Item = (WalletId, GroupId, Known)>,
+        wallets: impl Iterator<Item = (WalletId, GroupId, Option<Known>)>,
     ) {
         let (read, first_use, mut missing) = (self.reads.len() as u16, self.uses.len(), 0);
         for (wallet, group, known) in wallets {
             let hint = &mut hints.places[wallet as usize % RECENT];
-            if self.places.get(usize::from(*hint)).is_none_or(|it| it.wallet != wallet) {
+            if self.wallets.get(usize::from(*hint)) != Some(&wallet) {
                 *hint = self.places.len() as u16;
-                let slice = match known.is_something() {
-                    true => NONE,
-                    false => self.join_slice(&mut hints.slices[group as usize], group),
+                let slice = match known {
+                    Some(known) => self.know(*hint, known),
+                    None => self.join_slice(&mut hints.slices[group as usize], group),
                 };
-                self.places.push(Place { wallet, known, slice, last_use: NONE });
+                self.places.push(Place { slice, last_use: NONE });
+                self.wallets.push(wallet);
             }
             let place = &mut self.places[usize::from(*hint)];
             let previous = std::mem::replace(&mut place.last_use, self.uses.len() as u16);
-            missing += u8::from(!place.known.is_something());
+            missing += u8::from(place.slice != NONE);
             self.uses.push(Use { place: *hint, read, previous });
         }
         let uses = (self.uses.len() - first_use) as u8;
-        self.reads.push(Read { admitted, first_use: first_use as u16, uses, missing });
+        prefetch_end(&self.admitted);
+        prefetch_end(&self.wallets);
+        prefetch_end(&self.uses);
+        self.admitted.push(admitted);
+        self.reads.push(Read { first_use: first_use as u16, uses, missing });
         (self.deadline, self.seen) =
             (self.deadline.max(admitted.deadline), self.seen.max(admitted.seen));
         self.unfinished += 1;
+    }
+
+    /// Returns the place's slice from now on.
+    #[inline(always)]
+    fn know(&mut self, place: u16, known: Known) -> u16 {
+        if usize::from(place) >= self.known.len() {
+            self.known.resize(self.places.len() + 1, known);
+        }
+        self.known[usize::from(place)] = known;
+        NONE
+    }
+
+    /// Hints that these places are about to be answered.
+    #[inline(always)]
+    pub fn prefetch(&self, places: impl ExactSizeIterator<Item = u16>) {
+        if places.len() * PLACES_IN_A_LINE >= self.places.len() {
+            prefetch_all(&self.places);
+            prefetch_all(&self.uses);
+            prefetch_all(&self.reads);
+        }
+        places
+            .filter_map(|it| self.known.get(usize::from(it)))
+            .for_each(|it| prefetch_beyond(it, 0));
+    }
+
+    /// Hints that this one is about to leave.
+    #[inline(always)]
+    pub fn prefetch_read(&self, read: u16) {
+        prefetch_beyond(&self.admitted[usize::from(read)], 0);
+        self.places_of(read).for_each(|it| prefetch_beyond(&self.known[it], 0));
     }
 
     #[inline(always)]
@@ -190,18 +234,20 @@ impl Batch {
 
     /// For each slice that `is_due`, the wallets that have no answer. The others are empty.
     pub fn fill_questions(&self, questions: &mut Vec<Slice>, is_due: impl Fn(usize) -> bool) {
+        prefetch_all(&self.places);
+        prefetch_all(&self.wallets);
         questions.extend(self.slices.iter().enumerate().map(|(at, slice)| {
-            let (mut wallets, mut places) = (Few::default(), Few::default());
-            if is_due(at) {
-                wallets.reserve_exact(slice.unanswered.into());
-                places.reserve_exact(slice.unanswered.into());
-            }
-            Slice { how: ReadMode::Waiting, wallets, places }
+            let room = if is_due(at) { slice.unanswered.into() } else { 0 };
+            let mut question =
+                Slice { how: ReadMode::Waiting, wallets: <_>::default(), places: <_>::default() };
+            question.wallets.reserve_exact(room);
+            question.places.reserve_exact(room);
+            question
         }));
-        for (place, at) in self.places.iter().zip(0..) {
-            if !place.known.is_something() && is_due(place.slice.into()) {
+        for ((place, &wallet), at) in self.places.iter().zip(&self.wallets).zip(0..) {
+            if place.slice != NONE && is_due(place.slice.into()) {
                 let question = &mut questions[usize::from(place.slice)];
-                question.wallets.push(place.wallet);
+                question.wallets.push(wallet);
                 question.places.push(at);
             }
         }
@@ -216,14 +262,13 @@ impl Batch {
         known: Known,
         mut each: impl FnMut(u16, &mut u8),
     ) {
-        let Some(place) = self.places.get_mut(usize::from(place)) else { return };
-        let Some(slice) = self.slices.get_mut(usize::from(place.slice)) else { return };
-        if slice.part.group != group || place.known.is_something() {
-            return;
-        }
+        let Some(&Place { slice, last_use }) = self.places.get(usize::from(place)) else { return };
+        let slice = self.slices.get_mut(usize::from(slice));
+        let Some(slice) = slice.filter(|it| it.part.group == group) else { return };
         slice.unanswered -= 1;
-        (place.known, slice.part.answered) = (known, slice.unanswered == 0);
-        let mut next = place.last_use;
+        slice.part.answered = slice.unanswered == 0;
+        self.places[usize::from(place)].slice = self.know(place, known);
+        let mut next = last_use;
         while let Some(&Use { read, previous, .. }) = self.uses.get(usize::from(next)) {
             let missing = &mut self.reads[usize::from(read)].missing;
             if *missing > 0 {
@@ -235,9 +280,18 @@ impl Batch {
     }
 
     #[inline(always)]
-    pub fn wallets_of(&self, read: u16) -> impl ExactSizeIterator<Item = &Place> {
+    fn places_of(&self, read: u16) -> impl ExactSizeIterator<Item = usize> {
         let Read { first_use, uses, .. } = self.reads[usize::from(read)];
-        let uses = &self.uses[first_use.into()..][..uses.into()];
-        uses.iter().map(|it| &self.places[usize::from(it.place)])
+        self.uses[first_use.into()..][..uses.into()].iter().map(|it| it.place.into())
+    }
+
+    pub fn wallets_of(&self, read: u16) -> impl Iterator<Item = WalletId> {
+        self.places_of(read).map(|it| self.wallets[it])
+    }
+
+    /// For one whose wallets have all been answered.
+    #[inline(always)]
+    pub fn known_of(&self, read: u16) -> impl ExactSizeIterator<Item = Known> {
+        self.places_of(read).map(|it| self.known[it])
     }
 }

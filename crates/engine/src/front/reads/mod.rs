@@ -9,7 +9,7 @@
 
 mod batch;
 
-use meridian_model::{Endpoint, Failure, GroupId, Invalid, Reply, SmallRead};
+use meridian_model::{Endpoint, Failure, GroupId, Invalid, Reply};
 use meridian_protocol::ports::Safeguard;
 use meridian_protocol::wire::{Answer, CallId, LedgerMessage, Query, ReadMode, Slice};
 use meridian_time::{Monotonic, Timestamp};
@@ -93,16 +93,16 @@ impl Front {
         &mut self,
         lane: &mut Lane,
         admitted: Admitted,
-        read: SmallRead,
-        groups: &[GroupId],
+        (wallets, groups): (&[[u8; 8]], &[GroupId]),
+        is_leased: bool,
     ) {
-        let which = usize::from(read.is_leased);
+        let which = usize::from(is_leased);
         if !self.reads.open[which].as_ref().is_some_and(|it| it.has_room_for(groups.len())) {
-            self.open_reads(lane, read.is_leased);
+            self.open_reads(lane, is_leased);
         }
         let Reads { open, hints, len, .. } = &mut self.reads;
         let wallets =
-            read.wallets.iter().zip(groups).map(|(&it, &group)| (it, group, Known::NOTHING));
+            wallets.iter().zip(groups).map(|(&it, &group)| (u64::from_ne_bytes(it), group, None));
         open[which].as_mut().expect("it was just opened").add(hints, admitted, wallets);
         *len += 1;
     }
@@ -137,13 +137,11 @@ impl Front {
         let Some(batch) = self.reads.batches.get(id) else { return };
         (batch.stamp, batch.stage) = (stamp, Stage::Asking);
         if stamp <= batch.seen || !self.revoked.is_empty() {
-            let refusals = batch.reads.iter().zip(0..).filter(|it| it.0.missing > 0).filter_map(
-                |(it, read)| {
-                    let refusal =
-                        refusal_of_stamp(&self.revoked, it.admitted.token, it.admitted.seen, stamp);
-                    Some((read, refusal?))
-                },
-            );
+            let waiting =
+                (0..).zip(&batch.admitted).zip(&batch.reads).filter(|it| it.1.missing > 0);
+            let refusals = waiting.filter_map(|((read, it), _)| {
+                Some((read, refusal_of_stamp(&self.revoked, it.token, it.seen, stamp)?))
+            });
             for (read, refusal) in Vec::from_iter(refusals) {
                 self.fail_read(lane, (id, read), refusal.into());
             }
@@ -197,6 +195,9 @@ impl Front {
         let could_be =
             |it: &Known| it.is_something() && (it.from == stamp || it.from > stamp && may_move);
         let mut answered = std::mem::take(&mut self.reads.answered);
+        if let Answer::Slice(rows) = answer {
+            batch.prefetch(rows.iter().map(|it| it.place));
+        }
         let mut take = |place, known| match could_be(&known) {
             true => batch.fill((group, place), known, |read, missing| {
                 answered.extend((*missing == 0).then_some(read))
@@ -256,12 +257,13 @@ impl Front {
         let frontier = lane.order.frontier(&lane.turn, batch.since);
         let waited = wait_ends(lane, batch.stamp) < frontier;
         let mut early = vec![];
+        reads.iter().for_each(|&read| batch.prefetch_read(read));
         for &read in reads {
             let all = (Timestamp::ZERO, Timestamp::MAX);
             let (at, until) = batch
-                .wallets_of(read)
-                .fold(all, |(at, until), it| (at.max(it.known.from), until.min(it.known.until)));
-            let admitted = &mut batch.reads[usize::from(read)].admitted;
+                .known_of(read)
+                .fold(all, |(at, until), it| (at.max(it.from), until.min(it.until)));
+            let admitted = &mut batch.admitted[usize::from(read)];
             admitted
                 .window
                 .take()
@@ -285,7 +287,7 @@ impl Front {
     #[cold]
     fn settle_read(&mut self, lane: &mut Lane, id: CallId, leaving: Leaving) {
         let Some(batch) = self.reads.batches.get(id) else { return };
-        let admitted = &mut batch.reads[usize::from(leaving.read)].admitted;
+        let admitted = &mut batch.admitted[usize::from(leaving.read)];
         admitted
             .window
             .take()
@@ -305,11 +307,11 @@ impl Front {
             (new.kind, new.stage, new.stamp) = (Kind::Moved, Stage::Early, at);
             (new.arrived, new.since) = (old.arrived, old.since);
             for &(_, read) in alike {
-                let wallets = old.wallets_of(read).map(|it| {
-                    let known = if at <= it.known.until { it.known } else { Known::NOTHING };
-                    (it.wallet, sharding.group_of(it.wallet), known)
-                });
-                new.add(&mut self.reads.hints, old.reads[usize::from(read)].admitted, wallets);
+                let wallets =
+                    old.wallets_of(read).zip(old.known_of(read)).map(|(wallet, known)| {
+                        (wallet, sharding.group_of(wallet), (at <= known.until).then_some(known))
+                    });
+                new.add(&mut self.reads.hints, old.admitted[usize::from(read)], wallets);
             }
             old.unfinished -= alike.len();
             // Two places of one wallet can have been answered differently, and the new batch may join them.
@@ -364,7 +366,7 @@ impl Front {
             let asking = batch.reads.iter().zip(0..).filter(|it| it.0.missing > 0).map(|it| it.1);
             for read in asking.chain(batch.leaving.iter().map(|it| it.read)) {
                 let (arrived, deadline) =
-                    (batch.arrived, batch.reads[usize::from(read)].admitted.deadline);
+                    (batch.arrived, batch.admitted[usize::from(read)].deadline);
                 let life = Life {
                     arrived,
                     deadline,
@@ -403,10 +405,10 @@ impl Front {
     fn fail_read(&mut self, lane: &mut Lane, (id, read): (CallId, u16), failure: Failure) {
         let batch = self.reads.batches.get(id).expect("it has this read");
         batch.leaving.retain(|it| it.read != read);
-        let read = &mut batch.reads[usize::from(read)];
-        read.missing = 0;
-        read.admitted.window.take().inspect(|&it| self.admission.abandon(it, read.admitted.token));
-        reply(lane, read.admitted.ticket, Reply::Failed(failure));
+        batch.reads[usize::from(read)].missing = 0;
+        let admitted = &mut batch.admitted[usize::from(read)];
+        admitted.window.take().inspect(|&it| self.admission.abandon(it, admitted.token));
+        reply(lane, admitted.ticket, Reply::Failed(failure));
         batch.unfinished -= 1;
         self.reads.len -= 1;
         self.reads.drop_if_finished(id);
@@ -423,13 +425,13 @@ fn to_gate(lane: &mut Lane, batch: &mut Batch, leaving: Leaving) {
 
 #[inline(always)]
 fn send_off(lane: &mut Lane, batch: &mut Batch, Leaving { read, at, unknown }: Leaving) {
-    let ticket = batch.reads[usize::from(read)].admitted.ticket;
+    let ticket = batch.admitted[usize::from(read)].ticket;
     if let Some(place) = unknown {
-        let wallet = batch.places[usize::from(place)].wallet;
+        let wallet = batch.wallets[usize::from(place)];
         reply(lane, ticket, Reply::Failed(Invalid::UnknownWallet { wallet }.into()));
     } else {
         lane.turn.counters.reads += 1;
-        lane.replies.push_usual(ticket, at, batch.wallets_of(read).map(|it| it.known.balance));
+        lane.replies.push_usual(ticket, at, batch.known_of(read).map(|it| it.balance));
     }
     batch.unfinished -= 1;
 }
