@@ -5,7 +5,7 @@ use std::io;
 
 use borsh::BorshSerialize;
 
-use crate::ledger::Posting;
+use crate::ledger::{Posting, SectionHead};
 
 /// The XOR of all their bytes.
 #[inline(always)]
@@ -23,6 +23,11 @@ pub fn of_bytes(bytes: &[u8]) -> u8 {
 
 pub fn of_postings(postings: &[Posting]) -> u8 {
     of_words(postings.iter().map(|it| it.change as u64 ^ u64::from(it.slot) ^ it.kind as u64))
+}
+
+#[inline(always)]
+pub fn xor_of_head(SectionHead { owner, term, stamp }: SectionHead) -> u64 {
+    u64::from(owner) ^ term ^ stamp.as_nanos() as u64
 }
 
 /// Of its encoding.

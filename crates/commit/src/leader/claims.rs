@@ -1,33 +1,53 @@
 //! What the coordinator and the participant both do with [`escrow`](super::escrow): rule, claim, wait, post and release.
 
-use meridian_model::section::Section;
-use meridian_model::{Currency, Leg};
-use meridian_protocol::ports::{Book, Slot};
+use meridian_model::{Currency, WalletId, prefetch_together};
+use meridian_protocol::ports::{Account, Book, Slot};
 use meridian_time::{Span, Timestamp};
 
-use super::escrow::{ClaimRequest, Claimant, EscrowVerdict, Horizon, Place, Waiter};
+use super::escrow::{
+    ClaimRequest, Claimant, Claimed, Committed, EscrowVerdict, Horizon, Place, Waiter,
+};
 use super::{Leader, Leadership};
-use crate::ledger::{Posting, PrepareNumber, Record, SectionHead, postings_of};
+use crate::ledger::{Posting, PrepareNumber, Record};
+
+/// Wallets that are looked up together, and then what was found.
+#[derive(Default)]
+pub struct Lookups {
+    pub wallets: Vec<WalletId>,
+    pub found: Vec<Option<(Slot, Account)>>,
+}
 
 /// Rows of one section that have committed.
 #[derive(Default)]
 pub struct Bunch {
     pub commits: Vec<(PrepareNumber, Timestamp)>,
-    places: Vec<Place>,
+    claims: Vec<Committed>,
+    /// The highest timestamp, and the highest that is above its own stamp.
+    highest: Timestamp,
+    overshoot: Timestamp,
 }
 
 impl Bunch {
     #[inline(always)]
-    pub fn push(&mut self, prepare: PrepareNumber, timestamp: Timestamp, place: Place) {
+    pub fn push(
+        &mut self,
+        prepare: PrepareNumber,
+        (stamp, timestamp): (Timestamp, Timestamp),
+        claims: &[Claimed],
+    ) {
         self.commits.push((prepare, timestamp));
-        self.places.push(place);
+        claims.iter().for_each(|&it| self.claims.push((it, stamp, timestamp)));
+        self.highest = self.highest.max(timestamp);
+        self.overshoot =
+            self.overshoot.max(if timestamp > stamp { timestamp } else { Timestamp::ZERO });
     }
 
     #[inline]
-    pub fn emptied(mut self) -> Self {
-        self.commits.clear();
-        self.places.clear();
-        self
+    pub fn emptied(self) -> Self {
+        let Self { mut commits, mut claims, .. } = self;
+        commits.clear();
+        claims.clear();
+        Self { commits, claims, ..Self::default() }
     }
 }
 
@@ -84,44 +104,48 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.log_commit(prepare, timestamp);
     }
 
-    /// Does [`Self::post`] and [`Self::release`] for rows of a section that begins with the Prepare `first`.
+    /// Does [`Self::post`] and [`Self::release`] for rows of the section with this first stamp.
     /// Returns false if the ledger has a flaw, and then nobody may be told.
-    pub(super) fn post_rows(
-        &mut self,
-        (first, head, rows): (PrepareNumber, SectionHead, &Section),
-        bunch: &Bunch,
-    ) -> bool {
-        self.ledger.post_all(&bunch.commits);
+    pub(super) fn post_rows(&mut self, stamp: Timestamp, bunch: &mut Bunch) -> bool {
         let Leadership { escrow, reads, batch, .. } = &mut *self.leadership;
+        bunch.claims.iter().for_each(|it| escrow.prefetch(it.0.slot, 0));
+        self.ledger.post_all(&bunch.commits);
         batch.commits(&bunch.commits);
-        let (mut highest, mut overshoot) = (Timestamp::ZERO, Timestamp::ZERO);
-        for (&(prepare, timestamp), &place) in bunch.commits.iter().zip(&bunch.places) {
-            let row = (prepare - first) as usize;
-            let stamp = head.stamp_of(row);
-            highest = highest.max(timestamp);
-            overshoot = overshoot.max(if timestamp > stamp { timestamp } else { Timestamp::ZERO });
-            for posting in postings_of(rows, row) {
-                escrow.release(&[posting], stamp, place, Some(timestamp));
-                reads.blocked.mark_wallet_dirty(posting.slot);
-            }
+        if reads.blocked.len() > 0 {
+            bunch.claims.iter().for_each(|it| reads.blocked.mark_wallet_dirty(it.0.slot));
         }
-        reads.overshoots.add(head.stamp, overshoot);
+        escrow.release_all(&mut bunch.claims);
+        reads.overshoots.add(stamp, bunch.overshoot);
         reads.are_dirty = true;
-        self.leadership.close_at(highest);
+        self.leadership.close_at(bunch.highest);
         self.note_flips_in_escrow();
         self.ledger.flaw().is_none()
     }
 
-    /// The leg's posting, if its wallet was open when it was `requested`, holds the currency, and can take it with ease
+    /// Looks up all the wallets of a pass, and fetches their claims.
+    #[inline]
+    pub(super) fn find_all(&self, Lookups { wallets, found }: &mut Lookups) {
+        let (book, escrow) = (&self.ledger.book, &self.leadership.escrow);
+        prefetch_together(|| wallets.iter().for_each(|&it| _ = book.prefetch_wallet(it, 0)));
+        prefetch_together(|| {
+            let slots = wallets.iter().filter_map(|&it| book.prefetch_wallet(it, 1));
+            slots.for_each(|slot| escrow.prefetch(slot, 0));
+        });
+        found.clear();
+        found.extend(wallets.drain(..).map(|it| book.find(it).map(|it| (it, book.account(it)))));
+        found.iter().flatten().for_each(|&(slot, _)| escrow.prefetch(slot, 1));
+    }
+
+    /// The posting, if its wallet was open when it was `requested`, holds the currency, and can take it with ease
     /// at `stamp`. With no `currency`, the wallet sets it.
     #[inline(always)]
     pub(super) fn unhindered(
         &self,
-        Leg { wallet, change }: Leg,
+        (found, change): (&Option<(Slot, Account)>, i64),
         (requested, stamp): (Timestamp, Timestamp),
         currency: &mut Option<Currency>,
     ) -> Option<Posting> {
-        let (slot, account) = self.ledger.find_at(wallet, requested).ok()?;
+        let &(slot, account) = found.as_ref().filter(|it| it.1.opened_at <= requested)?;
         let (posting, holds) = (Posting::plain(slot, change), account.terms.currency);
         let is_unhindered =
             self.leadership.escrow.is_unhindered(&self.ledger.book, account, posting, stamp);

@@ -41,7 +41,7 @@ use meridian_time::{Monotonic, Span, Timestamp};
 
 use crate::Context;
 use crate::ledger::{Draft, Ledger, PrepareNumber, Prepared, Record, SectionHead};
-use claims::Bunch;
+use claims::{Bunch, Lookups};
 use coordinator::Coordinator;
 use escrow::{Age, Claimant, Escrow};
 #[cfg(feature = "sabotage")]
@@ -108,6 +108,7 @@ pub struct Leadership {
     escrow: Escrow,
     /// Empty between uses.
     bunch: Bunch,
+    lookups: Lookups,
     planning: Planning,
     turns: Turns,
     reservations: Reservations,
@@ -164,6 +165,7 @@ impl Leadership {
             repair: Repair::new(term),
             escrow: Escrow::new(lane.turn.profile.starving, seed),
             bunch: Bunch::default(),
+            lookups: Lookups::default(),
             planning: Planning::new(seed),
             turns: Turns::default(),
             reservations: Reservations::new(seed),
@@ -286,7 +288,7 @@ impl Leadership {
 
     #[inline]
     pub fn prefetch_claims(&self, slot: Slot) {
-        self.escrow.prefetch(slot);
+        self.escrow.prefetch(slot, 0);
     }
 
     #[inline]

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash};
+use std::ops::{Index, IndexMut};
 
 use meridian_model::prefetch_whole;
 
@@ -36,19 +37,6 @@ impl<T> Spares<T> {
         spare
     }
 
-    /// One as it was given back, if there is any.
-    #[inline]
-    pub fn reused(&mut self) -> Box<T>
-    where
-        T: Default,
-    {
-        self.0.pop().unwrap_or_default()
-    }
-
-    pub fn retain(&mut self, keeps: impl Fn(&T) -> bool) {
-        self.0.retain(|spare| keeps(spare));
-    }
-
     #[inline]
     pub fn give_back(&mut self, used: Box<T>) {
         self.0.push(used);
@@ -57,5 +45,59 @@ impl<T> Spares<T> {
     pub fn shrink(&mut self, needed: usize) {
         self.0.truncate(needed);
         self.0.shrink_to(4 * needed);
+    }
+}
+
+/// Values that keep their numbers. One that is given back stays as it is, for its next user.
+#[derive(Default)]
+pub struct Slab<T> {
+    pub items: Vec<T>,
+    free: Vec<u32>,
+}
+
+impl<T: Default> Slab<T> {
+    #[inline(always)]
+    pub fn take(&mut self) -> u32 {
+        if let [.., soon, _, _, _, _, _, _] = self.free[..] {
+            prefetch_whole(&self[soon]);
+        }
+        self.free.pop().unwrap_or_else(|| {
+            self.items.push(T::default());
+            self.items.len() as u32 - 1
+        })
+    }
+
+    #[inline(always)]
+    pub fn give_back(&mut self, number: u32) {
+        self.free.push(number);
+    }
+
+    /// The lowest free numbers are then used first, so the highest fall out of use.
+    pub fn shrink(&mut self, needed: usize) {
+        if self.free.len() > 4 * needed {
+            self.free.sort_unstable();
+            while self.free.pop_if(|last| *last as usize + 1 == self.items.len()).is_some() {
+                self.items.pop();
+            }
+            self.free.reverse();
+            self.free.shrink_to(2 * self.items.len());
+            self.items.shrink_to(2 * self.items.len());
+        }
+    }
+}
+
+impl<T> Index<u32> for Slab<T> {
+    type Output = T;
+
+    #[inline(always)]
+    fn index(&self, number: u32) -> &T {
+        &self.items[number as usize]
+    }
+}
+
+impl<T> IndexMut<u32> for Slab<T> {
+    #[inline(always)]
+    fn index_mut(&mut self, number: u32) -> &mut T {
+        &mut self.items[number as usize]
     }
 }

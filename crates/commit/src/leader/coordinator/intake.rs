@@ -4,12 +4,15 @@
 //! **Any other row is left untouched, and comes again as a message of its own.** So this file makes no verdict:
 //! it begins just the attempts that [`transfers`](super::transfers) would begin at once.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use meridian_model::feed::BACKDATED_MAX;
 use meridian_model::packing::Unpacker;
 use meridian_model::section::SectionBuilder;
-use meridian_model::{Currency, Endpoint, GroupId, Identity, Leg, prefetch_together};
+use meridian_model::{
+    Currency, Endpoint, GroupId, Identity, Leg, prefetch_all, prefetch_end, prefetch_together,
+};
 use meridian_protocol::ports::{Book, Read};
 use meridian_protocol::sizes::SECTION_LEGS_MAX;
 use meridian_protocol::wire::{
@@ -19,19 +22,42 @@ use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::Leader;
-use super::pending::ToKey;
-use super::sections::{OwnRow, OwnSection, Party, Share};
+use super::pending::{ToKey, TransferKey};
+use super::sections::{Lists, OwnRow, OwnSection, Party, RowClock, Share};
+use crate::leader::claims::Lookups;
 use crate::leader::escrow::{Age, Claimant};
 use crate::ledger::{Posting, SectionHead};
 
-/// So many rows are fetched into the cache together.
-const ROWS_AT_ONCE: usize = 32;
+/// So many rows are read, and then have all that they need fetched into the cache together.
+const ROWS_AT_ONCE: usize = 128;
 
 #[derive(Default)]
 pub struct Intake {
     pub batches: Vec<(Endpoint, Arc<TransferBatch>)>,
     /// Empty between turns. Most leaders of a large cluster never need one.
-    draft: Option<Box<SectionDraft>>,
+    scratch: Option<Box<(Candidates, SectionDraft)>>,
+}
+
+/// A row that is in the form of a plain transfer.
+struct Candidate {
+    /// The place of its batch in the turn.
+    batch: usize,
+    row: usize,
+    key: TransferKey,
+    currency: Option<Currency>,
+    /// Among those of all candidates.
+    legs: Range<usize>,
+    /// Of its first leg here, among the wallets that are looked up.
+    first_wallet: usize,
+}
+
+#[derive(Default)]
+struct Candidates {
+    rows: Vec<Candidate>,
+    legs: Vec<(Leg, GroupId)>,
+    identities: Vec<Identity>,
+    are_new: Vec<bool>,
+    lookups: Lookups,
 }
 
 #[derive(Default)]
@@ -39,14 +65,16 @@ struct SectionDraft {
     /// Of its first row.
     stamp: Timestamp,
     builder: SectionBuilder,
-    rows: Vec<OwnRow>,
-    shares: Vec<Share>,
+    /// Their parties are in the next list until the section begins.
+    lists: Lists,
     parties: Vec<(Party, Recipient)>,
     /// None for a group that can take no Prepare now.
     party_of: FxHashMap<GroupId, Option<u16>>,
     /// The legs of the row at hand: ours, and each party's.
     postings: Vec<Posting>,
     credits: Vec<(u16, Leg)>,
+    /// How many more rows may be taken.
+    room: usize,
 }
 
 struct Recipient {
@@ -65,46 +93,50 @@ enum SecondClock {
     Participant,
 }
 
+type Offer<'a> = (Endpoint, &'a TransferBatch, SecondClock);
+
 impl<B: Book> Leader<'_, B> {
     /// Once in a turn, so that all its batches share their sections.
     pub(crate) fn take_batches(&mut self) {
         let intake = &mut self.leadership.coordinator.intake;
-        let (mut batches, mut draft) =
-            (std::mem::take(&mut intake.batches), intake.draft.take().unwrap_or_default());
+        let (mut batches, mut scratch) =
+            (std::mem::take(&mut intake.batches), intake.scratch.take().unwrap_or_default());
+        let (candidates, draft) = &mut *scratch;
         // A participant knows that a Prepare is new by its being above all earlier ones.
         self.send_batches();
-        let clocks = Vec::from_iter(batches.iter().map(|it| self.second_clock_of(it.0, &it.1)));
-        let taken = batches.iter().zip(&clocks).filter(|it| it.1.is_some());
-        let witnessed = taken.map(|((_, batch), _)| batch.stamp).max().unwrap_or(Timestamp::ZERO);
+        let mut offers = Vec::with_capacity(batches.len());
+        for (front, batch) in &batches {
+            prefetch_all(batch.rows.bytes());
+            match self.second_clock_of(*front, batch) {
+                Some(clock) => offers.push((*front, &**batch, clock)),
+                None => self.lane.ask_all_singly(*front, self.ledger.group, batch),
+            }
+        }
+        let witnessed = offers.iter().map(|it| it.1.stamp).max().unwrap_or(Timestamp::ZERO);
         draft.stamp = self.leadership.stamp_above_floor(witnessed);
-        let mut room = self.room_for_sections();
-        for ((from, batch), clock) in batches.drain(..).zip(clocks) {
-            let Some(clock) = clock.filter(|_| draft.stamp - batch.stamp < BACKDATED_MAX) else {
-                self.lane.ask_all_singly(from, self.ledger.group, &batch);
+        draft.room = self.room_for_sections();
+        for (at, &(front, batch, _)) in offers.iter().enumerate() {
+            if draft.stamp - batch.stamp >= BACKDATED_MAX {
+                self.lane.ask_all_singly(front, self.ledger.group, batch);
                 continue;
-            };
+            }
             let may_be_rejected = self.ledger.state.rejections.any_since(batch.stamp);
             for row in 0..batch.rows.len() {
-                if row % ROWS_AT_ONCE == 0 {
-                    self.prefetch_rows(&batch, row);
-                }
                 let rejections = &self.ledger.state.rejections;
-                let is_odd = room == 0
-                    || may_be_rejected
-                        && rejections.recall(batch.stamp, batch.rows.number(row)).is_some()
+                let is_odd = may_be_rejected
+                    && rejections.recall(batch.stamp, batch.rows.number(row)).is_some()
                     || self.lane.turn.unpacks_at_random();
-                if is_odd || self.take_row(&mut draft, (from, &batch, clock), row).is_none() {
-                    self.lane.ask_singly(from, self.ledger.group, &batch, row);
-                } else if draft.builder.is_full() {
-                    self.begin_section(&mut draft);
-                    room = self.room_for_sections();
-                } else {
-                    room -= 1;
+                if is_odd || self.read_row(candidates, (at, batch), row).is_none() {
+                    self.lane.ask_singly(front, self.ledger.group, batch, row);
+                } else if candidates.rows.len() == ROWS_AT_ONCE {
+                    self.take_candidates(candidates, draft, &offers);
                 }
             }
         }
-        self.begin_section(&mut draft);
-        self.leadership.coordinator.intake = Intake { batches, draft: Some(draft) };
+        self.take_candidates(candidates, draft, &offers);
+        self.begin_section(draft);
+        batches.clear();
+        self.leadership.coordinator.intake = Intake { batches, scratch: Some(scratch) };
     }
 
     /// None unless the batch's rows may be in a section.
@@ -133,19 +165,81 @@ impl<B: Book> Leader<'_, B> {
         if is_barred { 0 } else { self.room_for_transfers() }
     }
 
+    /// None unless the row has joined the candidates. It touches nothing but the batch.
     #[inline(always)]
-    fn prefetch_rows(&self, TransferBatch { rows, .. }: &TransferBatch, first: usize) {
-        let (book, next) = (&self.ledger.book, first..rows.len().min(first + ROWS_AT_ONCE));
-        prefetch_together(|| {
-            for identity in next.clone().map(|row| rows.identity(row)) {
-                book.prefetch_wallet(identity.owner, 0);
-                book.prefetch_decision(identity);
+    fn read_row(
+        &self,
+        Candidates { rows, legs, identities, lookups, .. }: &mut Candidates,
+        (at, batch): (usize, &TransferBatch),
+        row: usize,
+    ) -> Option<()> {
+        let (identity @ Identity { owner, .. }, (content, padded)) =
+            (batch.rows.identity(row), batch.rows.content(row));
+        let (mut input, group) = (Unpacker(padded), self.ledger.group);
+        let count = input.leg_count().filter(|&it| it <= SECTION_LEGS_MAX as u64)?;
+        let (first_leg, first_wallet) = (legs.len(), lookups.wallets.len());
+        let (mut last, mut sum, mut has_debit) = (None, 0, false);
+        for _ in 0..count {
+            let leg @ Leg { wallet, change } = input.leg()?;
+            let is_in_form = last.replace(wallet) < Some(wallet) && change != i64::MIN;
+            (is_in_form && (wallet == owner) == (change < 0)).then_some(())?;
+            (sum, has_debit) = (sum + i128::from(change), has_debit || change < 0);
+            let its_group =
+                if wallet == owner { group } else { self.ledger.sharding.group_of(wallet) };
+            legs.push((leg, its_group));
+            if its_group == group {
+                lookups.wallets.push(wallet);
             }
-        });
-        prefetch_together(|| {
-            let slots = next.filter_map(|row| book.prefetch_wallet(rows.owner(row), 1));
-            slots.for_each(|slot| self.leadership.prefetch_claims(slot));
-        });
+        }
+        let currency = Unpacker(content).plain_currency(padded.len() - input.0.len())?;
+        (sum == 0 && has_debit).then_some(())?;
+        let transfers = &self.leadership.coordinator.transfers;
+        let (key, legs) = (identity.to_key(transfers), first_leg..legs.len());
+        transfers.packed.prefetch(key.hash);
+        identities.push(identity);
+        rows.push(Candidate { batch: at, row, key, currency, legs, first_wallet });
+        Some(())
+    }
+
+    #[inline(never)]
+    fn take_candidates(
+        &mut self,
+        all: &mut Candidates,
+        draft: &mut SectionDraft,
+        offers: &[Offer],
+    ) {
+        self.are_new(&all.identities, &mut all.are_new);
+        self.find_all(&mut all.lookups);
+        for (candidate, &is_new) in all.rows.iter().zip(&all.are_new) {
+            let offer @ (front, batch, _) = offers[candidate.batch];
+            if !is_new || draft.room == 0 || self.take_row(draft, all, offer, candidate).is_none() {
+                self.lane.ask_singly(front, self.ledger.group, batch, candidate.row);
+            } else if draft.builder.is_full() {
+                self.begin_section(draft);
+                draft.room = self.room_for_sections();
+            } else {
+                draft.room -= 1;
+            }
+        }
+        all.rows.clear();
+        all.legs.clear();
+        all.identities.clear();
+    }
+
+    /// Whether each surely has no outcome, as far as memory tells.
+    fn are_new(&self, identities: &[Identity], are_new: &mut Vec<bool>) {
+        let (book, lost) = (&self.ledger.book, &self.ledger.state.agreement.half_applied);
+        prefetch_together(|| identities.iter().for_each(|&it| book.prefetch_decision(it)));
+        are_new.clear();
+        are_new.extend(identities.iter().map(|&it| {
+            book.page_in(Read::Decision(it)).is_none() && matches!(book.decision(it), Ok(None))
+        }));
+        if !lost.is_empty() {
+            are_new
+                .iter_mut()
+                .zip(identities)
+                .for_each(|(is_new, it)| *is_new &= !lost.contains_key(it));
+        }
     }
 
     /// None, with nothing claimed, unless it has joined the draft.
@@ -153,89 +247,76 @@ impl<B: Book> Leader<'_, B> {
     fn take_row(
         &mut self,
         draft: &mut SectionDraft,
-        (front, batch, clock): (Endpoint, &TransferBatch, SecondClock),
-        row: usize,
+        all: &Candidates,
+        (front, batch, clock): Offer,
+        candidate @ &Candidate { row, key, .. }: &Candidate,
     ) -> Option<()> {
-        let (identity, place) = (batch.rows.identity(row), draft.rows.len() as u64);
-        let (content, stamp) =
-            (batch.rows.content(row), draft.stamp + Span::from_nanos(place as i64));
-        let key = identity.to_key(&self.leadership.coordinator.transfers);
-        if self.leadership.coordinator.transfers.may_have(key) || !self.is_undecided(identity) {
+        let (identity, place) = (key.identity, draft.lists.states.len() as u64);
+        let stamp = draft.stamp + Span::from_nanos(place as i64);
+        if self.leadership.coordinator.transfers.may_have(key) {
             return None;
         }
-        let currency = self.sort_legs(draft, identity, content, (batch.stamp, stamp))?;
+        let currency = self.sort_legs(draft, all, candidate, (batch.stamp, stamp))?;
         let second_clock = match clock {
-            SecondClock::Nobody => None,
-            SecondClock::We => Some(self.ledger.group),
+            SecondClock::Nobody => RowClock::Nobody,
+            SecondClock::We => RowClock::We,
             SecondClock::Participant => {
-                let mut parties = draft.credits.iter().map(|it| usize::from(it.0));
-                let near = parties.find(|&it| draft.parties[it].1.is_near)?;
-                let (party, recipient) = &mut draft.parties[near];
-                recipient.credits.head.needs_clock = true;
-                Some(party.group)
+                let mut parties = draft.credits.iter().map(|it| it.0);
+                let near = parties.find(|&it| draft.parties[usize::from(it)].1.is_near)?;
+                draft.parties[usize::from(near)].1.credits.head.needs_clock = true;
+                RowClock::Party(near)
             }
         };
         let leadership = &mut *self.leadership;
         let (sequence, prepare) =
             (leadership.coordinator.next_sequence + place, leadership.next_prepare + place);
-        leadership.coordinator.transfers.insert_packed(key.hash, sequence);
+        leadership.coordinator.transfers.packed.insert(key.hash, sequence).then_some(())?;
         let age = Age::new(batch.stamp, identity, &[]);
         let claimant = Claimant { prepare, stamp, age, is_ours: true, is_funded: true, depth: 0 };
-        let claimed = leadership.escrow.claim(&draft.postings, claimant);
-        draft.postings.iter().for_each(|it| draft.builder.add_posting(it.slot, it.change));
-        draft.builder.content().extend_from_slice(content.0);
+        let Lists { states, shares, claims, .. } = &mut draft.lists;
+        let (first_share, first_claim) = (shares.len(), claims.len());
+        for &posting in &draft.postings {
+            claims.push(leadership.escrow.claim_one(posting, &claimant));
+            draft.builder.add_posting(posting.slot, posting.change);
+        }
+        draft.builder.content().extend_from_slice(batch.rows.content(row).0);
         draft.builder.end_row(identity, sequence);
-        let first_share = draft.shares.len();
         for &(at, leg) in &draft.credits {
             let (party, Recipient { credits, .. }) = &mut draft.parties[usize::from(at)];
             if credits.rows.last().is_none_or(|it| it.sequence != sequence) {
                 party.votes_missing += 1;
-                draft.shares.push(Share::of(at));
+                shares.push(Share::of(at));
             }
             credits.rows.push(Credit { sequence, identity, stamp: batch.stamp, currency, leg });
+            prefetch_end(&credits.rows);
         }
-        let (caller, shares) = ((front, batch.rows.number(row)), first_share..draft.shares.len());
-        draft.rows.push(OwnRow::new(
-            caller,
-            (batch.stamp, stamp),
-            second_clock,
-            key.hash,
-            claimed,
-            shares,
-        ));
+        let ranges = (first_share..shares.len(), first_claim..claims.len());
+        let caller = (front, batch.rows.number(row));
+        states.push(OwnRow::new(caller, (batch.stamp, stamp), second_clock, ranges));
+        prefetch_end(states);
         Some(())
     }
 
-    #[inline(always)]
-    fn is_undecided(&self, identity: Identity) -> bool {
-        let (book, lost) = (&self.ledger.book, &self.ledger.state.agreement.half_applied);
-        book.page_in(Read::Decision(identity)).is_none()
-            && matches!(book.decision(identity), Ok(None))
-            && !lost.contains_key(&identity)
-    }
-
-    /// Fills the draft's lists for the row at hand, and returns its currency. None unless it could be claimed at `stamp`.
+    /// Fills the draft's lists for the row at hand, and returns its currency. None unless it could be claimed at that stamp.
     #[inline(always)]
     fn sort_legs(
         &mut self,
         draft: &mut SectionDraft,
-        Identity { owner, .. }: Identity,
-        (content, padded): (&[u8], &[u8]),
-        (requested, stamp): (Timestamp, Timestamp),
+        all: &Candidates,
+        candidate: &Candidate,
+        times: (Timestamp, Timestamp),
     ) -> Option<Currency> {
-        let (mut input, sharding) = (Unpacker(padded), self.ledger.sharding);
-        let count = input.leg_count().filter(|&it| it <= SECTION_LEGS_MAX as u64)?;
-        let (mut currency, mut last, mut sum, mut has_debit) = (None, None, 0, false);
+        let (mut found, mut currency) =
+            (all.lookups.found[candidate.first_wallet..].iter(), candidate.currency);
         draft.postings.clear();
         draft.credits.clear();
-        for _ in 0..count {
-            let leg @ Leg { wallet, change } = input.leg()?;
-            let is_in_form = last.replace(wallet) < Some(wallet) && change != i64::MIN;
-            (is_in_form && (wallet == owner) == (change < 0)).then_some(())?;
-            (sum, has_debit) = (sum + i128::from(change), has_debit || change < 0);
-            let group = if wallet == owner { self.ledger.group } else { sharding.group_of(wallet) };
+        for &(leg, group) in &all.legs[candidate.legs.clone()] {
             if group == self.ledger.group {
-                draft.postings.push(self.unhindered(leg, (requested, stamp), &mut currency)?);
+                draft.postings.push(self.unhindered(
+                    (found.next()?, leg.change),
+                    times,
+                    &mut currency,
+                )?);
             } else {
                 let party = match draft.party_of.get(&group) {
                     Some(&known) => known,
@@ -244,9 +325,7 @@ impl<B: Book> Leader<'_, B> {
                 draft.credits.push((party?, leg));
             }
         }
-        let legs_end = padded.len() - input.0.len();
-        let asked = Unpacker(content).plain_currency(legs_end)?;
-        currency.filter(|&it| sum == 0 && has_debit && asked.is_none_or(|asked| asked == it))
+        currency
     }
 
     #[inline(never)]
@@ -273,10 +352,10 @@ impl<B: Book> Leader<'_, B> {
     /// Logs the draft's rows, if it has any, and sends the other groups theirs.
     fn begin_section(&mut self, draft: &mut SectionDraft) {
         draft.party_of.clear();
-        if draft.rows.is_empty() {
+        if draft.builder.is_empty() {
             return draft.parties.clear();
         }
-        let (leadership, count) = (&mut *self.leadership, draft.rows.len() as u64);
+        let (leadership, count) = (&mut *self.leadership, draft.builder.len() as u64);
         let head =
             SectionHead { owner: self.ledger.group, term: leadership.term, stamp: draft.stamp };
         let rows = draft.builder.finish();
@@ -289,10 +368,10 @@ impl<B: Book> Leader<'_, B> {
             }
             party
         };
-        let parties = draft.parties.drain(..).map(send).collect();
-        let (states, shares) = (draft.rows.drain(..).collect(), draft.shares.drain(..).collect());
-        let section =
-            OwnSection::new((first, head, rows), states, shares, parties, self.lane.turn.now);
+        let mut lists =
+            std::mem::replace(&mut draft.lists, leadership.coordinator.sections.lists());
+        lists.parties.extend(draft.parties.drain(..).map(send));
+        let section = OwnSection::new((first, head, rows), lists, self.lane.turn.now);
         leadership.coordinator.sections.push(section);
         self.lane.turn.counters.sections += 1;
     }

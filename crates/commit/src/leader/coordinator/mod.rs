@@ -4,6 +4,7 @@
 mod attempt;
 mod commit;
 mod intake;
+mod packed;
 mod pending;
 mod sections;
 mod transfers;
@@ -89,6 +90,7 @@ impl Coordinator {
     pub fn tidy(&mut self) {
         self.attempts.tidy();
         self.sections.tidy();
+        self.transfers.packed.tidy();
     }
 
     /// `needed` is about the most transfers that there have lately been.

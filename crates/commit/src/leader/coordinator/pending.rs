@@ -12,6 +12,7 @@ use meridian_protocol::Caller;
 use meridian_protocol::ports::Serial;
 use meridian_time::{Span, Timestamp};
 
+use super::packed::PackedTransfers;
 use crate::leader::escrow::{Age, ClaimRequest};
 use crate::leader::hashing::QuickIdentityHash;
 use crate::ledger::{Posting, Record};
@@ -182,7 +183,7 @@ impl PendingTransfer {
 /// An identity with its hash, which is worked out only once.
 #[derive(Clone, Copy)]
 pub struct TransferKey {
-    identity: Identity,
+    pub identity: Identity,
     pub hash: u64,
 }
 
@@ -190,8 +191,7 @@ pub struct TransferKey {
 pub struct Transfers {
     hasher: QuickIdentityHash,
     table: HashTable<Box<PendingTransfer>>,
-    /// The hash of each that is in a section, and the sequence number of its attempt.
-    packed: HashTable<(u64, u64)>,
+    pub packed: PackedTransfers,
 }
 
 /// What finds a transfer.
@@ -225,7 +225,7 @@ impl Transfers {
         Self {
             hasher: QuickIdentityHash::new(seed),
             table: HashTable::new(),
-            packed: HashTable::new(),
+            packed: PackedTransfers::default(),
         }
     }
 
@@ -253,22 +253,7 @@ impl Transfers {
 
     #[inline(always)]
     pub fn may_have(&self, key: TransferKey) -> bool {
-        self.get(key).is_some() || self.find_packed(key.hash).is_some()
-    }
-
-    #[inline]
-    pub fn find_packed(&self, hash: u64) -> Option<u64> {
-        self.packed.find(hash, |it| it.0 == hash).map(|it| it.1)
-    }
-
-    #[inline]
-    pub fn insert_packed(&mut self, hash: u64, sequence: u64) {
-        self.packed.insert_unique(hash, (hash, sequence), |it| it.0);
-    }
-
-    #[inline]
-    pub fn remove_packed(&mut self, hash: u64, sequence: u64) {
-        self.packed.find_entry(hash, |it| it.1 == sequence).expect("it is packed").remove();
+        self.get(key).is_some() || self.packed.find(key.hash).is_some()
     }
 
     /// Its identity must not be here yet.
@@ -291,7 +276,7 @@ impl Transfers {
     /// See [`shrink_after_burst`](crate::leader::tables::shrink_after_burst).
     pub fn shrink(&mut self, needed: usize) {
         self.table.shrink_to(4 * self.len().max(needed).max(16), |it| it.hash);
-        self.packed.shrink_to(4 * self.len().max(needed).max(16), |it| it.0);
+        self.packed.shrink(needed);
     }
 }
 

@@ -12,7 +12,7 @@ use std::ops::Range;
 use meridian_links::Sent;
 use meridian_model::packing::Unpacker;
 use meridian_model::section::{SECTION_ROWS_MAX, Section};
-use meridian_model::{Endpoint, GroupId};
+use meridian_model::{Endpoint, GroupId, prefetch_all, prefetch_whole};
 use meridian_protocol::ports::{Book, Serial};
 use meridian_protocol::wire::{
     Batch, CallId, Confirmation, LedgerMessage, Message, Stamped, StampedHead,
@@ -24,8 +24,12 @@ use rand::Rng;
 use super::attempt::{Attempt, Participant, Participants};
 use super::pending::{PendingTransfer, ToKey, TransferKey};
 use super::{Coordinator, Leader};
-use crate::leader::escrow::Place;
+use crate::leader::escrow::{Claimed, Place};
 use crate::ledger::{PrepareNumber, SectionHead, postings_of};
+use crate::parity::xor_of_head;
+
+/// So many sections' lists are kept for their memory.
+const SPARES_MAX: usize = 16;
 
 /// Another group that has legs of a section's rows.
 pub struct Party {
@@ -65,20 +69,28 @@ impl Share {
     }
 }
 
+/// Who adds the second clock to a row's stamp.
+#[derive(Clone, Copy)]
+pub enum RowClock {
+    Nobody,
+    We,
+    Party(u16),
+}
+
 /// What the log does not say of a row. The fields are as in [`PendingTransfer`] and [`Attempt`].
 #[derive(Clone, Copy)]
 pub struct OwnRow {
     front: Endpoint,
     call: CallId,
     requested: Timestamp,
-    second_clock: Option<GroupId>,
-    hash: u64,
-    place: Place,
+    second_clock: RowClock,
     timestamp: Timestamp,
-    /// The complement of that, in place of parity.
-    mirror: i64,
+    /// Of that, and of where its claims are.
+    parity: i64,
     first_share: u16,
+    first_claim: u16,
     shares: u8,
+    claims: u8,
     votes_missing: u8,
     /// False once it has committed or been unpacked.
     is_here: bool,
@@ -89,25 +101,29 @@ impl OwnRow {
     pub fn new(
         (front, call): (Endpoint, CallId),
         (requested, timestamp): (Timestamp, Timestamp),
-        second_clock: Option<GroupId>,
-        hash: u64,
-        place: Place,
-        shares: Range<usize>,
+        second_clock: RowClock,
+        (shares, claims): (Range<usize>, Range<usize>),
     ) -> Self {
         Self {
             front,
             call,
             requested,
             second_clock,
-            hash,
-            place,
             timestamp,
-            mirror: !timestamp.as_nanos(),
+            parity: timestamp.as_nanos() ^ (claims.start ^ claims.len()) as i64,
             first_share: shares.start as u16,
+            first_claim: claims.start as u16,
             shares: shares.len() as u8,
+            claims: claims.len() as u8,
             votes_missing: shares.len() as u8,
             is_here: true,
         }
+    }
+
+    #[inline(always)]
+    fn claims<'a>(&self, all: &'a [Claimed]) -> &'a [Claimed] {
+        let first = usize::from(self.first_claim);
+        all.get(first..first + usize::from(self.claims)).unwrap_or_default()
     }
 
     #[inline(always)]
@@ -119,7 +135,7 @@ impl OwnRow {
     #[inline(always)]
     fn raise_timestamp(&mut self, to: Timestamp) {
         let raised = self.timestamp.max(to);
-        self.mirror ^= self.timestamp.as_nanos() ^ raised.as_nanos();
+        self.parity ^= self.timestamp.as_nanos() ^ raised.as_nanos();
         self.timestamp = raised;
     }
 
@@ -127,7 +143,8 @@ impl OwnRow {
     #[inline(always)]
     fn is_intact(&self, shares: &[Share]) -> bool {
         let missing = shares[self.shares()].iter().filter(|it| !it.has_voted).count();
-        self.mirror == !self.timestamp.as_nanos() && missing == self.votes_missing.into()
+        let claims = i64::from(self.first_claim) ^ i64::from(self.claims);
+        self.parity == self.timestamp.as_nanos() ^ claims && missing == self.votes_missing.into()
     }
 }
 
@@ -151,15 +168,23 @@ impl RowSet {
     }
 }
 
+/// A section's lists. Their memory goes from one section to the next.
+#[derive(Default)]
+pub struct Lists {
+    pub states: Vec<OwnRow>,
+    pub shares: Vec<Share>,
+    pub claims: Vec<Claimed>,
+    pub parties: Vec<Party>,
+}
+
+/// A row that commits in the usual way needs only its lists, and never its bytes.
 pub struct OwnSection {
     /// Of its first row.
     sequence: u64,
     first: PrepareNumber,
     head: SectionHead,
     rows: Section,
-    states: Vec<OwnRow>,
-    shares: Vec<Share>,
-    parties: Vec<Party>,
+    lists: Lists,
     opened_at: Monotonic,
     /// Whether the log has committed it.
     is_begun: bool,
@@ -167,17 +192,18 @@ pub struct OwnSection {
     left: usize,
     /// The rows that have got their last vote since it was last looked at.
     ready: RowSet,
+    /// Of the first three.
+    parity: u64,
 }
 
 impl OwnSection {
     #[inline]
     pub fn new(
         (first, head, rows): (PrepareNumber, SectionHead, Section),
-        states: Vec<OwnRow>,
-        shares: Vec<Share>,
-        parties: Vec<Party>,
+        lists: Lists,
         opened_at: Monotonic,
     ) -> Self {
+        let states = &lists.states;
         let (sequence, left, mut ready) = (rows.number(0), states.len(), RowSet::default());
         (0..left).filter(|&row| states[row].votes_missing == 0).for_each(|row| ready.insert(row));
         Self {
@@ -185,18 +211,22 @@ impl OwnSection {
             first,
             head,
             rows,
-            states,
-            shares,
-            parties,
+            lists,
             opened_at,
             is_begun: false,
             left,
             ready,
+            parity: sequence ^ first ^ xor_of_head(head),
         }
     }
 
+    #[inline]
+    fn xor(&self) -> u64 {
+        self.sequence ^ self.first ^ xor_of_head(self.head) ^ self.parity
+    }
+
     fn rows_left(&self) -> impl Iterator<Item = (usize, &OwnRow)> {
-        self.states.iter().enumerate().filter(|it| it.1.is_here)
+        self.lists.states.iter().enumerate().filter(|it| it.1.is_here)
     }
 
     fn is_over(&self) -> bool {
@@ -206,15 +236,21 @@ impl OwnSection {
     /// Counts the first of these votes for as long as they are for rows that are here. Returns how many those were.
     #[inline(always)]
     fn count(&mut self, from: GroupId, votes: &[Stamped]) -> usize {
-        let party = self.parties.iter().position(|it| it.group == from);
+        let Lists { states, shares, claims, parties } = &self.lists;
+        let rows = votes.iter().map(|it| it.sequence.wrapping_sub(self.sequence) as usize);
+        rows.map_while(|row| states.get(row)).for_each(prefetch_whole);
+        prefetch_all(shares);
+        prefetch_all(claims);
+        prefetch_all(parties);
+        let party = self.lists.parties.iter().position(|it| it.group == from);
         for (count, vote) in votes.iter().enumerate() {
             let row = vote.sequence.wrapping_sub(self.sequence) as usize;
-            let Some(state) = self.states.get_mut(row).filter(|it| it.is_here) else {
+            let Some(state) = self.lists.states.get_mut(row).filter(|it| it.is_here) else {
                 return count;
             };
-            let mut shares = self.shares[state.shares()].iter_mut();
+            let mut shares = self.lists.shares[state.shares()].iter_mut();
             if let Some(share) = shares.find(|it| Some(it.party.into()) == party && !it.has_voted) {
-                let party = &mut self.parties[usize::from(share.party)];
+                let party = &mut self.lists.parties[usize::from(share.party)];
                 let first = *party.position.get_or_insert(vote.position);
                 (share.has_voted, share.distance) =
                     (true, vote.position.wrapping_sub(first) as i16);
@@ -238,6 +274,7 @@ pub struct OwnSections {
     pub are_ready: bool,
     /// By party. Empty between uses.
     commits: Vec<Option<Batch<Stamped>>>,
+    spares: Vec<Lists>,
 }
 
 impl OwnSections {
@@ -245,12 +282,22 @@ impl OwnSections {
         self.open.push_back(section);
     }
 
+    /// Empty ones, for the next section.
+    pub fn lists(&mut self) -> Lists {
+        let mut lists = self.spares.pop().unwrap_or_default();
+        lists.states.clear();
+        lists.shares.clear();
+        lists.claims.clear();
+        lists.parties.clear();
+        lists
+    }
+
     /// The section and row of an attempt of this tenure, if it is still in one.
     #[inline]
     fn find(&self, sequence: u64) -> Option<(usize, usize)> {
         let at = self.open.partition_point(|it| it.sequence <= sequence).checked_sub(1)?;
         let row = (sequence - self.open[at].sequence) as usize;
-        self.open[at].states.get(row)?.is_here.then_some((at, row))
+        self.open[at].lists.states.get(row)?.is_here.then_some((at, row))
     }
 
     /// Returns how many of the votes, from the first on, were for the rows of one section.
@@ -267,15 +314,15 @@ impl OwnSections {
 
     #[inline]
     pub fn tidy(&mut self) {
-        while self.open.front().is_some_and(OwnSection::is_over) {
-            self.open.pop_front();
+        while let Some(over) = self.open.pop_front_if(|it| it.is_over()) {
+            self.spares.extend((self.spares.len() < SPARES_MAX).then_some(over.lists));
         }
     }
 
     /// In the oldest row.
     #[cfg(feature = "sabotage")]
     pub fn flip_bit(&mut self) -> Option<()> {
-        let row = self.open.iter_mut().flat_map(|it| &mut it.states).find(|it| it.is_here)?;
+        let row = self.open.iter_mut().flat_map(|it| &mut it.lists.states).find(|it| it.is_here)?;
         row.timestamp = Timestamp::from_nanos(row.timestamp.as_nanos() ^ 1 << 10);
         Some(())
     }
@@ -294,8 +341,9 @@ impl<B: Book> Leader<'_, B> {
         let first = sections.open.partition_point(|it| it.is_begun);
         for section in sections.open.range_mut(first..).take_while(|it| it.first < end) {
             (section.is_begun, sections.are_ready) = (true, true);
-            if section.left < section.states.len() {
-                let unpacked = (section.first..).zip(&section.states).filter(|it| !it.1.is_here);
+            if section.left < section.lists.states.len() {
+                let unpacked =
+                    (section.first..).zip(&section.lists.states).filter(|it| !it.1.is_here);
                 unpacked.for_each(|it| self.ledger.unpack(it.0));
             }
         }
@@ -314,13 +362,20 @@ impl<B: Book> Leader<'_, B> {
 
     fn commit_rows(&mut self, at: usize) {
         let mut bunch = std::mem::take(&mut self.leadership.bunch);
-        let section = &mut self.leadership.coordinator.sections.open[at];
-        let (mut is_intact, mut unpacked) = (section.rows.is_intact(), vec![]);
+        let Coordinator { sections, transfers, .. } = &mut self.leadership.coordinator;
+        let (section, mut unpacked) = (&mut sections.open[at], vec![]);
+        let mut is_intact = section.xor() == 0;
+        let Lists { states, shares, claims, .. } = &section.lists;
+        section.ready.for_each(|row| prefetch_whole(&states[row]));
+        prefetch_all(shares);
+        prefetch_all(claims);
+        transfers.packed.prefetch_rows(section.sequence..section.sequence + states.len() as u64);
         std::mem::take(&mut section.ready).for_each(|row| {
-            let state = &section.states[row];
+            let state = &section.lists.states[row];
             if state.is_here {
-                is_intact &= state.votes_missing == 0 && state.is_intact(&section.shares);
-                bunch.push(section.first + row as u64, state.timestamp, state.place);
+                is_intact &= state.votes_missing == 0 && state.is_intact(&section.lists.shares);
+                let times = (section.head.stamp_of(row), state.timestamp);
+                bunch.push(section.first + row as u64, times, state.claims(claims));
             } else {
                 unpacked.push(Serial {
                     term: section.head.term,
@@ -328,11 +383,10 @@ impl<B: Book> Leader<'_, B> {
                 });
             }
         });
-        let (first, head, rows) = (section.first, section.head, std::mem::take(&mut section.rows));
-        if self.ledger.passes_parity(is_intact) && self.post_rows((first, head, &rows), &bunch) {
+        let stamp = section.head.stamp;
+        if self.ledger.passes_parity(is_intact) && self.post_rows(stamp, &mut bunch) {
             self.tell_commits(at, &bunch.commits);
         }
-        self.leadership.coordinator.sections.open[at].rows = rows;
         self.leadership.bunch = bunch.emptied();
         unpacked.into_iter().for_each(|serial| self.conclude(serial));
     }
@@ -347,15 +401,15 @@ impl<B: Book> Leader<'_, B> {
         let mut confirm =
             |(front, batch)| lane.peers.send(front, Message::Confirmed { group, batch });
         let mut confirmed: Option<(Endpoint, Batch<Confirmation>)> = None;
-        commits.resize_with(section.parties.len(), || None);
+        commits.resize_with(section.lists.parties.len(), || None);
         for &(number, at) in committed {
             let row = (number - section.first) as usize;
-            let (state, sequence) = (&mut section.states[row], section.sequence + row as u64);
+            let (state, sequence) = (&mut section.lists.states[row], section.sequence + row as u64);
             state.is_here = false;
-            transfers.remove_packed(state.hash, sequence);
-            for &share in &section.shares[state.shares()] {
+            transfers.packed.remove(sequence);
+            for &share in &section.lists.shares[state.shares()] {
                 let party = usize::from(share.party);
-                let position = section.parties[party].position_of(share);
+                let position = section.lists.parties[party].position_of(share);
                 let batch = commits[party].get_or_insert_with(|| Batch::new(head));
                 batch.rows.push(Stamped { sequence, position, at });
             }
@@ -364,7 +418,7 @@ impl<B: Book> Leader<'_, B> {
             batch.rows.push(Confirmation { call: state.call, at });
         }
         confirmed.map(confirm);
-        for (party, batch) in section.parties.iter().zip(commits.drain(..)) {
+        for (party, batch) in section.lists.parties.iter().zip(commits.drain(..)) {
             if let Some(batch) = batch
                 && let Some(leader) = lane.route_for_result(party.group)
             {
@@ -379,7 +433,7 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn unpack_by_identity(&mut self, key: impl ToKey) -> TransferKey {
         let key = key.to_key(&self.leadership.coordinator.transfers);
-        while let Some(sequence) = self.leadership.coordinator.transfers.find_packed(key.hash)
+        while let Some(sequence) = self.leadership.coordinator.transfers.packed.find(key.hash)
             && self.unpack(Serial { term: self.leadership.term, sequence })
         {}
         key
@@ -394,8 +448,9 @@ impl<B: Book> Leader<'_, B> {
         let Some((section, row)) = found.map(|(at, row)| (&mut sections.open[at], row)) else {
             return false;
         };
-        let (state, rows) = (section.states[row], &section.rows);
-        if !self.ledger.passes_parity(rows.is_intact() && state.is_intact(&section.shares)) {
+        let (state, rows) = (section.lists.states[row], &section.rows);
+        let is_intact = section.xor() == 0 && rows.is_intact();
+        if !self.ledger.passes_parity(is_intact && state.is_intact(&section.lists.shares)) {
             return false;
         }
         let transfer =
@@ -407,13 +462,18 @@ impl<B: Book> Leader<'_, B> {
             PendingTransfer::new(key, Some(caller), state.requested, transfer, postings);
         underway.currency =
             Some(self.ledger.book.account(underway.postings[0].slot).terms.currency);
-        (underway.second_clock, underway.may_defer_decline) = (state.second_clock, false);
-        transfers.remove_packed(state.hash, serial.sequence);
+        underway.may_defer_decline = false;
+        underway.second_clock = match state.second_clock {
+            RowClock::Nobody => None,
+            RowClock::We => Some(self.ledger.group),
+            RowClock::Party(at) => Some(section.lists.parties[usize::from(at)].group),
+        };
+        transfers.packed.remove(serial.sequence);
         transfers.insert(spare_transfers.boxed(underway));
 
         let mut participants = Participants::new();
-        for &share in &section.shares[state.shares()] {
-            let party = &mut section.parties[usize::from(share.party)];
+        for &share in &section.lists.shares[state.shares()] {
+            let party = &mut section.lists.parties[usize::from(share.party)];
             party.votes_missing -= u16::from(!share.has_voted);
             participants.push(Participant {
                 group: party.group,
@@ -427,9 +487,10 @@ impl<B: Book> Leader<'_, B> {
         let (prepare, stamp) = (section.first + row as u64, section.head.stamp_of(row));
         let mut attempt = Attempt::new(prepare, key, stamp, participants, section.opened_at);
         attempt.raise_timestamp(state.timestamp);
-        (attempt.place, attempt.begun) = (state.place, section.is_begun);
+        attempt.place = Place::of(state.claims(&section.lists.claims));
+        attempt.begun = section.is_begun;
         attempts.insert(serial, attempt);
-        (section.states[row].is_here, section.left) = (false, section.left - 1);
+        (section.lists.states[row].is_here, section.left) = (false, section.left - 1);
         self.ledger.unpack(prepare);
         self.lane.turn.counters.unpacked += 1;
         true
@@ -451,11 +512,11 @@ impl<B: Book> Leader<'_, B> {
                         timing::RESEND,
                     ) || lane.peers.routes.leader(it.group).is_none())
             };
-            let are_late = Vec::from_iter(section.parties.iter().map(&mut is_late));
+            let are_late = Vec::from_iter(section.lists.parties.iter().map(&mut is_late));
             let awaits = |it: &Share| !it.has_voted && are_late[usize::from(it.party)];
             let rows = section
                 .rows_left()
-                .filter(|it| is_old || section.shares[it.1.shares()].iter().any(awaits));
+                .filter(|it| is_old || section.lists.shares[it.1.shares()].iter().any(awaits));
             late.extend(rows.map(|(row, _)| section.head.attempt(&section.rows, row).serial));
         }
         late.into_iter().for_each(|serial| _ = self.unpack(serial));

@@ -168,7 +168,7 @@ impl ContendedWallet {
 
     #[inline]
     pub fn remove(&mut self, stamp: Timestamp, place: Place, committed: Option<Timestamp>) {
-        let mut at = place.0[0].wrapping_sub(self.passed) as usize;
+        let mut at = place.0.wrapping_sub(self.passed) as usize;
         if self.claims.get(at).is_none_or(|claim| claim.stamp != stamp) {
             at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
         }

@@ -17,6 +17,7 @@ mod contended;
 mod limits;
 mod lows;
 mod operations;
+mod plain;
 mod queue;
 mod table;
 mod waiting;
@@ -126,16 +127,25 @@ struct Draw {
     depth: u32,
 }
 
-/// Where two of a Prepare's claims are likely to be, which spares the search among their wallets' others.
+/// Where the last of a Prepare's claims is likely to be, which spares the search among its wallet's others.
 #[derive(Clone, Copy, Default)]
-pub struct Place([u32; 2]);
+pub struct Place(u32);
 
 impl Place {
-    #[inline(always)]
-    fn hint(&mut self, claim: u32) {
-        self.0 = [claim, self.0[0]];
+    pub fn of(claims: &[Claimed]) -> Self {
+        Self(claims.last().map_or(0, |it| it.hint))
     }
 }
+
+/// All that it takes to release one claim of a section's row.
+#[derive(Clone, Copy)]
+pub struct Claimed {
+    pub slot: Slot,
+    hint: u32,
+}
+
+/// A claim, its stamp, and the timestamp at which it has committed.
+pub type Committed = (Claimed, Timestamp, Timestamp);
 
 pub struct Escrow {
     starving: Span,
@@ -174,9 +184,13 @@ impl Escrow {
         shrink_after_burst(&mut self.draws, needed);
     }
 
-    #[inline]
-    pub fn prefetch(&self, slot: Slot) {
-        self.wallets.prefetch(slot);
+    /// It takes two cache misses, one after the other. So a batch is hinted whole with `step` 0, and then again with 1.
+    #[inline(always)]
+    pub fn prefetch(&self, slot: Slot, step: u8) {
+        match step {
+            0 => self.wallets.prefetch_entry(slot),
+            _ => self.wallets.prefetch_claims(slot),
+        }
     }
 
     /// Whether anything that was read has failed its [parity](crate::parity).
@@ -369,13 +383,16 @@ impl Escrow {
     #[inline(always)]
     pub fn claim(&mut self, postings: &[Posting], by: Claimant) -> Place {
         let mut place = Place::default();
-        for &posting @ Posting { slot, change, kind } in postings {
-            let is_plain = kind == ActionKind::Post && by.depth == 0;
-            if !is_plain || !self.wallets.add_plain(slot, change, &by, &mut place) {
-                place.hint(self.claim_contended(posting, by));
-            }
-        }
+        postings.iter().for_each(|&it| place = Place(self.claim_one(it, &by).hint));
         place
+    }
+
+    #[inline(always)]
+    pub fn claim_one(&mut self, posting: Posting, by: &Claimant) -> Claimed {
+        let Posting { slot, change, kind } = posting;
+        let is_plain = kind == ActionKind::Post && by.depth == 0;
+        let hint = if is_plain { self.wallets.add_plain(slot, change, by) } else { None };
+        Claimed { slot, hint: hint.unwrap_or_else(|| self.claim_contended(posting, *by)) }
     }
 
     #[inline(never)]
@@ -413,6 +430,25 @@ impl Escrow {
         for &Posting { slot, .. } in postings {
             if !self.wallets.remove_plain(slot, stamp, place) {
                 self.release_contended(slot, stamp, place, committed);
+            }
+        }
+    }
+
+    /// The same for rows of sections, which ride on nothing. It empties the list, whose wallets should have had
+    /// the first step of [`Self::prefetch`].
+    #[inline]
+    pub fn release_all(&mut self, claims: &mut Vec<Committed>) {
+        claims.retain(|&(Claimed { slot, hint }, ..)| {
+            let is_done = self.wallets.remove_lone(slot, hint);
+            if !is_done {
+                self.wallets.prefetch_claims(slot);
+            }
+            !is_done
+        });
+        claims.iter().for_each(|(it, ..)| self.wallets.prefetch_claim(it.slot, it.hint));
+        for (Claimed { slot, hint }, stamp, timestamp) in claims.drain(..) {
+            if !self.wallets.remove_plain(slot, stamp, Place(hint)) {
+                self.release_contended(slot, stamp, Place(hint), Some(timestamp));
             }
         }
     }
@@ -464,9 +500,7 @@ impl Escrow {
             last.map(|((stamp, _), _)| stamp.min(at))
         }
         match self.wallets.get(slot)? {
-            Claims::Plain(it) => {
-                it.oldest_stamp().filter(|&it| it <= at).and_then(|_| bound(it.newest_first(), at))
-            }
+            Claims::Plain(it) => (it.oldest_stamp() <= at).then(|| bound(it.newest_first(), at))?,
             Claims::Contended(it) => {
                 let claims =
                     it.claims.range(..it.claims.partition_point(|it| it.stamp <= at)).rev();
@@ -520,7 +554,7 @@ impl<'a> Claims<'a> {
     #[inline(always)]
     fn oldest(self) -> Option<Timestamp> {
         match self {
-            Self::Plain(plain) => plain.oldest_stamp(),
+            Self::Plain(plain) => Some(plain.oldest_stamp()),
             Self::Contended(contended) => contended.claims.front().map(|claim| claim.stamp),
         }
     }

@@ -1,104 +1,71 @@
 //! The claims on each wallet, by its slot.
 //!
-//! Most wallets have only *plain* claims, which are ordinary postings that ride on nothing. Such a wallet takes two
-//! sums in a small table, and its claims are linked in order of stamp. Anything else makes it [contended](ContendedWallet),
-//! and it stays so until it has no claim and no waiter. `models/sections.pml` has the argument.
+//! Most wallets with a claim have just one [plain](super::plain) claim, and the busy ones have a list of those. Anything
+//! else makes a wallet [contended](ContendedWallet), and it stays so until it has no claim and no waiter.
+//! `models/sections.pml` has the argument.
+//!
+//! The cache is cold at every step of a transfer. So the table itself takes only a word for a wallet, a lone claim is
+//! released without being read, and all else that a step will touch can be fetched beforehand.
 
 use std::cell::Cell;
 use std::hash::BuildHasher;
 
-use meridian_model::prefetch_beyond;
-use meridian_money::ActionKind;
+use meridian_model::{prefetch_beyond, prefetch_whole};
 use meridian_protocol::ports::Slot;
 use meridian_time::Timestamp;
 
-use super::contended::{Claim, ContendedWallet};
-use super::{Age, Claimant, Place};
+use super::contended::ContendedWallet;
+use super::plain::{ClaimList, PlainClaim, PlainClaims};
+use super::{Claimant, Place};
 use crate::leader::hashing::{MULTIPLIER, folded_product, small_key_map};
-use crate::leader::tables::Spares;
-use crate::ledger::PrepareNumber;
-use crate::money::Undecided;
+use crate::leader::tables::Slab;
 
-/// No wallet has this slot, and no claim this number.
-const NONE: u32 = u32::MAX;
-const ENTRIES_MIN: usize = 8;
+const ENTRIES_MIN: usize = 16;
 
-#[derive(Clone, Copy)]
-#[repr(align(32))]
-struct Entry {
-    slot: Slot,
-    /// If the wallet is contended, this is [`NONE`], and `newest` says which it is.
-    oldest: u32,
-    newest: u32,
-    parity: u32,
-    debits: u64,
-    credits: u64,
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Vacant,
+    Lone,
+    Listed,
+    Contended,
 }
 
-const VACANT: Entry =
-    Entry { slot: NONE, oldest: NONE, newest: NONE, parity: 0, debits: 0, credits: 0 };
+/// From the top: a slot, its number among those of its kind, the kind, and a bit that makes the parity even.
+#[derive(Clone, Copy, PartialEq)]
+struct Entry(u64);
 
-#[inline(always)]
-fn fold(word: u64) -> u32 {
-    (word ^ word >> 32) as u32
-}
+const VACANT: Entry = Entry(0);
 
 impl Entry {
     #[inline(always)]
-    fn is_intact(&self) -> bool {
-        self.parity == fold(self.debits ^ self.credits)
+    fn new(slot: Slot, kind: Kind, number: u32) -> Self {
+        let word = u64::from(slot) << 32 | u64::from(number << 3) | (kind as u64) << 1;
+        Self(word | u64::from(word.count_ones() & 1))
     }
 
     #[inline(always)]
-    fn side(&mut self, change: i64) -> &mut u64 {
-        if change < 0 { &mut self.debits } else { &mut self.credits }
-    }
-
-    /// A bit that has flipped stays visible.
-    #[inline(always)]
-    fn set_side(&mut self, change: i64, sum: u64) {
-        self.parity ^= fold(std::mem::replace(self.side(change), sum) ^ sum);
-    }
-}
-
-/// The fields are as in [`Claim`].
-#[derive(Clone, Copy)]
-#[repr(align(64))]
-struct PlainClaim {
-    stamp: Timestamp,
-    change: i64,
-    prepare: PrepareNumber,
-    since: Timestamp,
-    tie_break: u64,
-    /// [`NONE`] once it has been released.
-    slot: Slot,
-    earlier: u32,
-    /// Or the next that is free.
-    later: u32,
-    parity: u32,
-    is_ordinary: bool,
-    is_ours: bool,
-    is_funded: bool,
-}
-
-impl PlainClaim {
-    #[inline(always)]
-    fn parity(&self) -> u32 {
-        let flags = u32::from(self.is_ours ^ self.is_funded);
-        fold((self.stamp.as_nanos() ^ self.change) as u64 ^ self.prepare) ^ self.slot ^ flags
+    fn is_intact(self) -> bool {
+        self.0.count_ones() & 1 == 0
     }
 
     #[inline(always)]
-    fn whole(&self) -> Claim {
-        let Self {
-            stamp, change, prepare, since, tie_break, is_ordinary, is_ours, is_funded, ..
-        } = *self;
-        let age = Age { is_ordinary, since, tie_break };
-        Claim::new(
-            change,
-            ActionKind::Post,
-            Claimant { prepare, stamp, age, is_ours, is_funded, depth: 0 },
-        )
+    fn slot(self) -> Slot {
+        (self.0 >> 32) as Slot
+    }
+
+    #[inline(always)]
+    fn number(self) -> u32 {
+        self.0 as u32 >> 3
+    }
+
+    #[inline(always)]
+    fn kind(self) -> Kind {
+        match self.0 >> 1 & 3 {
+            0 => Kind::Vacant,
+            1 => Kind::Lone,
+            2 => Kind::Listed,
+            _ => Kind::Contended,
+        }
     }
 }
 
@@ -109,63 +76,15 @@ pub enum Claims<'a> {
     Contended(&'a ContendedWallet),
 }
 
-#[derive(Clone, Copy)]
-pub struct PlainClaims<'a> {
-    entry: &'a Entry,
-    table: &'a ClaimTable,
-}
-
-impl<'a> PlainClaims<'a> {
-    #[inline(always)]
-    pub fn undecided(self) -> Undecided {
-        Undecided { debits: self.entry.debits.into(), credits: self.entry.credits.into() }
-    }
-
-    #[inline(always)]
-    fn follow(
-        self,
-        first: u32,
-        next: impl Fn(&PlainClaim) -> u32,
-    ) -> impl Iterator<Item = &'a PlainClaim> {
-        let get = move |number: u32| {
-            let claim = self.table.claims.get(number as usize);
-            let is_intact =
-                |it: &PlainClaim| it.slot == self.entry.slot && it.parity == it.parity();
-            self.table.note(claim.map_or(number == NONE, is_intact));
-            claim.filter(|it| it.slot == self.entry.slot)
-        };
-        let mut number = first;
-        std::iter::from_fn(move || get(number).inspect(|&it| number = next(it)))
-    }
-
-    #[inline(always)]
-    pub fn oldest_stamp(self) -> Option<Timestamp> {
-        self.follow(self.entry.oldest, |it| it.later).next().map(|it| it.stamp)
-    }
-
-    pub fn oldest_first(self) -> impl Iterator<Item = Claim> {
-        self.follow(self.entry.oldest, |it| it.later).map(PlainClaim::whole)
-    }
-
-    /// Each stamp, and whether the claim [is ours](Claimant::is_ours).
-    #[inline]
-    pub fn newest_first(self) -> impl Iterator<Item = (Timestamp, bool)> {
-        self.follow(self.entry.newest, |it| it.earlier).map(|it| (it.stamp, it.is_ours))
-    }
-}
-
 pub struct ClaimTable {
-    /// A power of two of them, at most half in use. A wallet is in the first from its home on that no other has.
+    /// A power of two of them, at most a quarter in use. A wallet is in the first from its home on that no other has.
     entries: Vec<Entry>,
     used: usize,
     /// Callers choose the wallets.
     secret: u64,
-    claims: Vec<PlainClaim>,
-    first_free: u32,
-    contended: Vec<Option<Box<ContendedWallet>>>,
-    vacant_contended: Vec<u32>,
-    /// Emptied ones. A busy wallet's contended state comes and goes.
-    spares: Spares<ContendedWallet>,
+    lone: Slab<PlainClaim>,
+    lists: Slab<ClaimList>,
+    contended: Slab<Box<ContendedWallet>>,
     /// Whether anything that was read has failed its [parity](crate::parity).
     pub has_met_flip: Cell<bool>,
 }
@@ -176,11 +95,9 @@ impl ClaimTable {
             entries: vec![VACANT; ENTRIES_MIN],
             used: 0,
             secret: small_key_map::<(), ()>(seed).hasher().hash_one(0u32),
-            claims: vec![],
-            first_free: NONE,
-            contended: vec![],
-            vacant_contended: vec![],
-            spares: Spares::default(),
+            lone: Slab::default(),
+            lists: Slab::default(),
+            contended: Slab::default(),
             has_met_flip: Cell::new(false),
         }
     }
@@ -198,222 +115,223 @@ impl ClaimTable {
             & (self.entries.len() - 1)
     }
 
-    /// The wallet's entry, or the vacant one that it would get.
+    /// The wallet's entry, or the vacant one that it would get. It is never one with a flipped bit.
     #[inline(always)]
     fn find(&self, slot: Slot) -> usize {
         let mut at = self.home(slot);
-        while ![slot, NONE].contains(&self.entries[at].slot) {
+        loop {
+            let entry = self.entries[at];
+            if entry == VACANT {
+                return at;
+            } else if !entry.is_intact() {
+                self.has_met_flip.set(true);
+            } else if entry.slot() == slot {
+                return at;
+            }
             at = (at + 1) & (self.entries.len() - 1);
         }
-        at
     }
 
-    #[inline]
-    pub fn prefetch(&self, slot: Slot) {
-        prefetch_beyond(&self.entries[self.home(slot)], 0);
+    #[inline(always)]
+    pub fn prefetch_entry(&self, slot: Slot) {
+        let home = &self.entries[self.home(slot)];
+        prefetch_beyond(home, 0);
+        prefetch_beyond(home, 2 * size_of::<Entry>());
+    }
+
+    /// Once its entry has been fetched.
+    #[inline(always)]
+    pub fn prefetch_claims(&self, slot: Slot) {
+        let entry = self.entries[self.find(slot)];
+        match entry.kind() {
+            Kind::Vacant => {}
+            Kind::Lone => prefetch_whole(&self.lone[entry.number()]),
+            Kind::Listed => prefetch_whole(&self.lists[entry.number()]),
+            Kind::Contended => prefetch_whole::<ContendedWallet>(&self.contended[entry.number()]),
+        }
+    }
+
+    /// Once [`Self::prefetch_claims`] has done its work.
+    #[inline(always)]
+    pub fn prefetch_claim(&self, slot: Slot, hint: u32) {
+        let entry = self.entries[self.find(slot)];
+        if entry.kind() == Kind::Listed {
+            self.lists[entry.number()].prefetch(hint);
+        }
     }
 
     #[inline(always)]
     pub fn get(&self, slot: Slot) -> Option<Claims<'_>> {
-        let entry = Some(&self.entries[self.find(slot)]).filter(|it| it.slot != NONE)?;
-        if entry.oldest != NONE {
-            self.note(entry.is_intact());
-            return Some(Claims::Plain(PlainClaims { entry, table: self }));
-        }
-        let contended = self.contended.get(entry.newest as usize).and_then(Option::as_deref);
-        self.note(contended.is_some_and(ContendedWallet::is_intact));
-        contended.map(Claims::Contended)
+        let (entry, flip) = (self.entries[self.find(slot)], &self.has_met_flip);
+        Some(match entry.kind() {
+            Kind::Vacant => return None,
+            Kind::Lone => Claims::Plain(PlainClaims::lone(&self.lone[entry.number()], flip)),
+            Kind::Listed => Claims::Plain(PlainClaims::listed(&self.lists[entry.number()], flip)),
+            Kind::Contended => {
+                let contended = &self.contended[entry.number()];
+                self.note(contended.is_intact());
+                Claims::Contended(contended)
+            }
+        })
     }
 
     pub fn contended_mut(&mut self, slot: Slot) -> Option<&mut ContendedWallet> {
-        let entry = Some(self.entries[self.find(slot)]).filter(|it| it.oldest == NONE)?;
-        self.contended.get_mut(entry.newest as usize)?.as_deref_mut()
+        let entry = self.entries[self.find(slot)];
+        (entry.kind() == Kind::Contended).then(|| &mut *self.contended[entry.number()])
     }
 
+    /// With some that are empty.
     pub fn all_contended(&self) -> impl Iterator<Item = &ContendedWallet> {
-        self.contended.iter().filter_map(Option::as_deref)
+        self.contended.items.iter().map(|it| &**it)
     }
 
     /// Makes the wallet contended if it is not, with all the claims that it has.
     #[inline(never)]
     pub fn contend(&mut self, slot: Slot) -> &mut ContendedWallet {
-        let at = self.find_or_add(slot);
-        if self.entries[at].oldest != NONE || self.entries[at].newest == NONE {
-            let (mut contended, entry) = (self.spares.reused(), self.entries[at]);
-            let claims = PlainClaims { entry: &entry, table: self }.oldest_first();
-            claims.for_each(|claim| _ = contended.add(claim));
-            let mut number = entry.oldest;
-            while let Some(claim) = self.claims.get(number as usize).filter(|it| it.slot == slot) {
-                self.free(std::mem::replace(&mut number, claim.later));
-            }
-            let newest = self.vacant_contended.pop().unwrap_or(self.contended.len() as u32);
-            self.contended.resize_with(self.contended.len().max(newest as usize + 1), || None);
-            self.contended[newest as usize] = Some(contended);
-            self.entries[at] = Entry { slot, newest, ..VACANT };
+        let at = self.find_room(slot);
+        let (entry, flip) = (self.entries[at], &self.has_met_flip);
+        let claims = match entry.kind() {
+            Kind::Vacant => None,
+            Kind::Lone => Some(PlainClaims::lone(&self.lone[entry.number()], flip)),
+            Kind::Listed => Some(PlainClaims::listed(&self.lists[entry.number()], flip)),
+            Kind::Contended => return &mut self.contended[entry.number()],
+        };
+        let number = self.contended.take();
+        for claim in claims.into_iter().flat_map(PlainClaims::oldest_first) {
+            self.contended[number].add(claim);
         }
-        self.contended[self.entries[at].newest as usize].as_deref_mut().expect("it is contended")
+        self.replace(at, Entry::new(slot, Kind::Contended, number));
+        &mut self.contended[number]
     }
 
     /// Forgets a contended wallet if it has no claim and no waiter.
     #[inline]
     pub fn remove_if_empty(&mut self, slot: Slot) {
         let at = self.find(slot);
-        let Entry { oldest, newest, .. } = self.entries[at];
-        let place = self.contended.get_mut(newest as usize).filter(|_| oldest == NONE);
-        if let Some(mut contended) = place.and_then(|it| it.take_if(|it| it.is_empty())) {
-            contended.reset();
-            self.spares.give_back(contended);
-            self.vacant_contended.push(newest);
+        let entry = self.entries[at];
+        if entry.kind() == Kind::Contended && self.contended[entry.number()].is_empty() {
             self.vacate(at);
         }
     }
 
-    /// For a claimant that rides on nothing. Returns false, with nothing claimed, if the wallet is contended or must be.
+    /// For a claimant that rides on nothing. Returns the claim's hint, for its [`Place`].
+    /// None, with nothing claimed, if the wallet is contended or must be.
     #[inline(always)]
-    pub fn add_plain(&mut self, slot: Slot, change: i64, by: &Claimant, place: &mut Place) -> bool {
-        let at = self.find_or_add(slot);
-        let (entry, number) =
-            (&mut self.entries[at], self.first_free.min(self.claims.len() as u32));
-        let is_contended = entry.oldest == NONE && entry.newest != NONE;
-        let Some(sum) =
-            entry.side(change).checked_add(change.unsigned_abs()).filter(|_| !is_contended)
-        else {
-            return false;
-        };
-        entry.set_side(change, sum);
-        let earlier = std::mem::replace(&mut entry.newest, number);
-        match self.claims.get_mut(earlier as usize) {
-            // A wallet's oldest claim needs no hint.
-            None => entry.oldest = number,
-            Some(earlier) => {
-                earlier.later = number;
-                place.hint(number);
+    pub fn add_plain(&mut self, slot: Slot, change: i64, by: &Claimant) -> Option<u32> {
+        let (at, claim) = (self.find_room(slot), PlainClaim::new(change, by));
+        let entry = self.entries[at];
+        let list = match entry.kind() {
+            Kind::Vacant => {
+                let number = self.lone.take();
+                self.lone[number] = claim;
+                (self.entries[at], self.used) =
+                    (Entry::new(slot, Kind::Lone, number), self.used + 1);
+                return Some(number);
             }
-        }
-        let Claimant {
-            prepare,
-            stamp,
-            age: Age { is_ordinary, since, tie_break },
-            is_ours,
-            is_funded,
-            ..
-        } = *by;
-        let mut claim = PlainClaim {
-            stamp,
-            change,
-            prepare,
-            since,
-            tie_break,
-            slot,
-            earlier,
-            later: NONE,
-            parity: 0,
-            is_ordinary,
-            is_ours,
-            is_funded,
+            Kind::Lone => self.begin_list(at),
+            Kind::Listed => entry.number(),
+            Kind::Contended => return None,
         };
-        claim.parity = claim.parity();
-        match self.claims.get_mut(number as usize) {
-            Some(free) => self.first_free = std::mem::replace(free, claim).later,
-            None => self.claims.push(claim),
-        }
-        true
+        self.lists[list].add(claim)
     }
 
-    /// Returns false, with nothing released, if the wallet is contended.
+    #[inline(never)]
+    fn begin_list(&mut self, at: usize) -> u32 {
+        let (entry, list) = (self.entries[at], self.lists.take());
+        let first = self.lone[entry.number()];
+        self.note(first.is_intact());
+        self.lists[list].add(first);
+        self.replace(at, Entry::new(entry.slot(), Kind::Listed, list));
+        list
+    }
+
+    /// Returns false, with nothing released, unless that is the hint of the wallet's only claim.
+    #[inline(always)]
+    pub fn remove_lone(&mut self, slot: Slot, hint: u32) -> bool {
+        let at = self.find(slot);
+        let is_it = self.entries[at].0 >> 1 == Entry::new(slot, Kind::Lone, hint).0 >> 1;
+        if is_it {
+            self.vacate(at);
+        }
+        is_it
+    }
+
+    /// Returns false, with nothing released, if the wallet is contended. A claim is missing only if a bit has flipped.
     #[inline(always)]
     pub fn remove_plain(&mut self, slot: Slot, stamp: Timestamp, place: Place) -> bool {
         let at = self.find(slot);
-        let oldest = self.entries[at].oldest;
-        if oldest == NONE {
-            return false;
-        }
-        let is_it = |number: u32| {
-            self.claims.get(number as usize).is_some_and(|it| (it.stamp, it.slot) == (stamp, slot))
+        let entry = self.entries[at];
+        let (is_intact, is_last) = match entry.kind() {
+            Kind::Vacant => (false, false),
+            Kind::Lone => {
+                let claim = &self.lone[entry.number()];
+                (claim.is_intact() && claim.stamp() == stamp, true)
+            }
+            Kind::Listed => {
+                let list = &mut self.lists[entry.number()];
+                (list.remove(stamp, place.0), list.is_empty())
+            }
+            Kind::Contended => return false,
         };
-        let number = if is_it(place.0[0]) {
-            place.0[0]
-        } else if is_it(oldest) {
-            oldest
-        } else {
-            self.search(at, stamp, place)
-        };
-        let Some(claim @ &PlainClaim { change, earlier, later, .. }) =
-            self.claims.get(number as usize)
-        else {
-            return true;
-        };
-        self.note(claim.parity == claim.parity());
-        let entry = &mut self.entries[at];
-        let sum = entry.side(change).wrapping_sub(change.unsigned_abs());
-        entry.set_side(change, sum);
-        *self.claims.get_mut(earlier as usize).map_or(&mut entry.oldest, |it| &mut it.later) =
-            later;
-        *self.claims.get_mut(later as usize).map_or(&mut entry.newest, |it| &mut it.earlier) =
-            earlier;
-        if entry.oldest == NONE {
+        self.note(is_intact);
+        if is_last {
             self.vacate(at);
         }
-        self.free(number);
         true
     }
 
-    /// It is [`NONE`] only if a bit has flipped.
-    #[cold]
-    fn search(&self, at: usize, stamp: Timestamp, place: Place) -> u32 {
-        let entry = &self.entries[at];
-        let is_it = |&number: &u32| {
-            self.claims
-                .get(number as usize)
-                .is_some_and(|it| (it.stamp, it.slot) == (stamp, entry.slot))
-        };
-        let later = PlainClaims { entry, table: self }
-            .follow(entry.oldest, |it| it.later)
-            .map(|it| it.later);
-        let found = place.0.into_iter().chain(later).find(is_it);
-        assert!(found.is_some() || self.has_met_flip.get(), "released another attempt's claim");
-        found.unwrap_or(NONE)
-    }
-
+    /// As [`Self::find`], for a wallet that may be new.
     #[inline(always)]
-    fn free(&mut self, number: u32) {
-        let claim = &mut self.claims[number as usize];
-        (claim.slot, claim.later) = (NONE, std::mem::replace(&mut self.first_free, number));
-    }
-
-    /// A new entry has neither an oldest nor a newest claim.
-    #[inline(always)]
-    fn find_or_add(&mut self, slot: Slot) -> usize {
-        if 2 * self.used >= self.entries.len() {
+    fn find_room(&mut self, slot: Slot) -> usize {
+        if 4 * self.used >= self.entries.len() {
             self.resize(2 * self.entries.len());
         }
-        let at = self.find(slot);
-        self.used += usize::from(std::mem::replace(&mut self.entries[at].slot, slot) == NONE);
-        at
+        self.find(slot)
+    }
+
+    /// Gives up what the old entry names.
+    #[inline(always)]
+    fn replace(&mut self, at: usize, new: Entry) {
+        let old = std::mem::replace(&mut self.entries[at], new);
+        match old.kind() {
+            Kind::Vacant => self.used += 1,
+            Kind::Lone => self.lone.give_back(old.number()),
+            Kind::Listed => {
+                self.lists[old.number()].clear();
+                self.lists.give_back(old.number());
+            }
+            Kind::Contended => {
+                self.contended[old.number()].reset();
+                self.contended.give_back(old.number());
+            }
+        }
     }
 
     /// Moves later entries back, so that no search ends early at the gap.
     #[inline(always)]
     fn vacate(&mut self, mut gap: usize) {
+        self.replace(gap, VACANT);
+        self.used -= 1;
         let (mask, mut at) = (self.entries.len() - 1, gap);
         loop {
             at = (at + 1) & mask;
             let entry = self.entries[at];
-            if entry.slot == NONE {
+            if entry == VACANT {
                 break;
-            } else if at.wrapping_sub(self.home(entry.slot)) & mask >= at.wrapping_sub(gap) & mask {
-                (self.entries[gap], gap) = (entry, at);
+            }
+            self.note(entry.is_intact());
+            if at.wrapping_sub(self.home(entry.slot())) & mask >= at.wrapping_sub(gap) & mask {
+                (self.entries[gap], self.entries[at], gap) = (entry, VACANT, at);
             }
         }
-        self.entries[gap] = VACANT;
-        self.used -= 1;
     }
 
     #[cold]
     fn resize(&mut self, count: usize) {
         for entry in std::mem::replace(&mut self.entries, vec![VACANT; count]) {
-            if entry.slot != NONE {
-                let at = self.find(entry.slot);
+            if entry != VACANT {
+                self.note(entry.is_intact());
+                let at = self.find(entry.slot());
                 self.entries[at] = entry;
             }
         }
@@ -422,50 +340,46 @@ impl ClaimTable {
     /// Gives up the memory that a burst has left. `needed` is about the most claims that there have lately been.
     pub fn shrink(&mut self, needed: usize) {
         let needed = needed.max(16);
-        if self.entries.len() > 16 * self.used.max(needed) {
-            self.resize(self.entries.len() / 4);
+        if self.entries.len() >= 16 * self.used.max(needed) {
+            self.resize(self.entries.len() / 2);
         }
-        if self.claims.len() > 8 * needed {
-            // Claims keep their numbers. The lowest free ones are used first, so the highest fall out of use.
-            let end = self.claims.iter().rposition(|it| it.slot != NONE).map_or(0, |last| last + 1);
-            self.claims.truncate(end);
-            self.claims.shrink_to(2 * end);
-            self.first_free = NONE;
-            for number in (0..end).rev() {
-                if self.claims[number].slot == NONE {
-                    self.free(number as u32);
-                }
+        self.lone.shrink(needed);
+        self.lists.shrink(needed);
+        self.lists.items.iter_mut().for_each(ClaimList::shrink);
+        self.contended.shrink(needed);
+        for contended in &mut self.contended.items {
+            if contended.claims.capacity() > 8 * contended.claims.len().max(needed) {
+                contended.claims.shrink_to_fit();
             }
         }
-        if self.vacant_contended.len() == self.contended.len() {
-            (self.contended, self.vacant_contended) = Default::default();
-        }
-        self.spares.retain(|contended| contended.claims.capacity() <= 8 * needed);
-        self.spares.shrink(needed);
     }
 
     /// In its one claim, or else in the sum of its debits.
     #[cfg(feature = "sabotage")]
     pub fn flip_bit(&mut self, slot: Slot) {
-        let at = self.find(slot);
-        let Entry { oldest, newest, .. } = self.entries[at];
-        match self.contended_mut(slot) {
-            Some(contended) => contended.debits ^= 64,
-            None if oldest == newest => self.claims[oldest as usize].change ^= 32,
-            None => self.entries[at].debits ^= 64,
+        let entry = self.entries[self.find(slot)];
+        match entry.kind() {
+            Kind::Vacant => {}
+            Kind::Lone => self.lone[entry.number()].flip_bit(),
+            Kind::Listed => self.lists[entry.number()].flip_bit(),
+            Kind::Contended => self.contended[entry.number()].debits ^= 64,
         }
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::collections::BTreeMap;
 
     use meridian_model::scatter;
+    use meridian_money::ActionKind;
 
+    use super::super::Age;
+    use super::super::contended::Claim;
     use super::*;
+    use crate::money::Undecided;
 
-    fn claimant(step: u64) -> Claimant {
+    pub fn claimant(step: u64) -> Claimant {
         let (stamp, age) = (Timestamp::from_nanos(step as i64), Age::default());
         Claimant { prepare: step, stamp, age, is_ours: false, is_funded: true, depth: 0 }
     }
@@ -479,9 +393,11 @@ mod tests {
             let slot = (random % if is_burst { 1_000 } else { 20 }) as Slot;
             let (by, change, mut place) =
                 (claimant(step), (random >> 20) as i64 % 99 - 49, Place::default());
-            if !table.add_plain(slot, change, &by, &mut place) {
-                table.contend(slot).add(Claim::new(change, ActionKind::Post, by));
-            } else if random >> 58 == 0 {
+            match table.add_plain(slot, change, &by) {
+                Some(hint) => place = Place(hint),
+                None => _ = table.contend(slot).add(Claim::new(change, ActionKind::Post, by)),
+            }
+            if random >> 58 == 0 {
                 table.contend(slot);
             }
             twin.entry(slot).or_default().insert(by.stamp, change);
@@ -505,26 +421,35 @@ mod tests {
             assert_eq!(credits - debits, expected.values().sum::<i64>().into());
         }
         assert!(
-            !table.has_met_flip.get() && table.entries.len() <= 512 && table.claims.len() <= 128
+            !table.has_met_flip.get()
+                && table.entries.len() <= 512
+                && table.lone.items.len() <= 128
         );
     }
 
     #[test]
-    fn any_flipped_bit_of_a_plain_claim_or_of_the_sums_is_met_before_it_is_told() {
-        let faults: [fn(&mut Entry, &mut PlainClaim, u32); 6] = [
-            |it, _, bit| it.debits ^= 1 << bit,
-            |it, _, bit| it.credits ^= 1 << bit,
-            |_, it, bit| it.change ^= 1 << bit,
-            |_, it, bit| it.prepare ^= 1 << bit,
-            |_, it, bit| it.stamp = Timestamp::from_nanos(it.stamp.as_nanos() ^ 1 << bit),
-            |_, it, _| it.is_ours ^= true,
-        ];
-        for (fault, bit) in faults.iter().flat_map(|it| (0..64).map(move |bit| (it, bit))) {
+    fn a_stuck_claim_keeps_no_later_ones_in_memory_and_hints_may_wrap() {
+        let mut table = ClaimTable::new(1);
+        let mut add = |step| table.add_plain(7, -1, &claimant(step)).unwrap();
+        let hints = Vec::from_iter((0..70_000).map(&mut add));
+        for step in 1..69_999 {
+            assert!(table.remove_plain(7, claimant(step).stamp, Place(hints[step as usize])));
+        }
+        (0..16).for_each(|_| table.shrink(0));
+        let claims = table.get(7).unwrap();
+        assert!(claims.open().map(|it| it.prepare).eq([0, 69_999]));
+        assert!(claims.undecided().debits == 2 && !table.has_met_flip.get());
+        assert!(table.lists.items[0].capacity() < 10_000);
+    }
+
+    #[test]
+    fn no_flipped_bit_of_an_entry_hides_a_claim() {
+        for bit in 0..64 {
             let mut table = ClaimTable::new(1);
-            table.add_plain(7, -60, &claimant(1), &mut Place::default());
+            table.add_plain(7, -60, &claimant(1));
             let at = table.find(7);
-            fault(&mut table.entries[at], &mut table.claims[0], bit);
-            table.get(7).and_then(Claims::oldest);
+            table.entries[at].0 ^= 1 << bit;
+            table.get(7);
             assert!(table.has_met_flip.get(), "bit {bit}");
         }
     }

@@ -30,7 +30,7 @@ pub struct RemoteAttempt {
     pub rare: Option<Box<Rare>>,
 }
 
-const _: () = assert!(size_of::<Option<RemoteAttempt>>() == 64);
+const _: () = assert!(size_of::<Option<RemoteAttempt>>() <= 64);
 
 /// What few remote attempts have.
 #[derive(Clone, Copy, Default)]

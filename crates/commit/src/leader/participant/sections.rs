@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 
 use meridian_links::Sent;
-use meridian_model::Endpoint;
-use meridian_model::section::{Section, SectionBuilder};
+use meridian_model::section::{SECTION_ROWS_MAX, SectionBuilder};
+use meridian_model::{Endpoint, prefetch_all};
 use meridian_protocol::ports::{Book, Serial};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
@@ -19,24 +19,44 @@ use rand::Rng;
 
 use super::Leader;
 use super::remote_attempts::{Rare, RemoteAttempt};
-use crate::leader::escrow::{Age, Claimant, Place};
+use crate::leader::escrow::{Age, Claimant, Claimed, Place};
 use crate::ledger::{Posting, PrepareNumber, SectionHead};
+use crate::parity::xor_of_head;
+
+/// So many sections' lists are kept for their memory.
+const SPARES_MAX: usize = 32;
 
 #[derive(Clone, Copy)]
 struct RemoteRow {
-    place: Place,
     /// Its commit, if that has come before the log has committed the section. Otherwise zero.
     result: Timestamp,
+    first_claim: u16,
+    claims: u8,
+    /// From the section's sequence number to its own.
+    step: u8,
+    /// Of those three.
+    parity: u16,
     /// False once it has been posted or unpacked.
     is_here: bool,
 }
 
-/// The fields are as in [`RemoteAttempt`].
+impl RemoteRow {
+    #[inline(always)]
+    fn claims<'a>(&self, all: &'a [Claimed]) -> &'a [Claimed] {
+        let first = usize::from(self.first_claim);
+        all.get(first..first + usize::from(self.claims)).unwrap_or_default()
+    }
+}
+
+/// The fields are as in [`RemoteAttempt`]. Only the ledger keeps the rows' bytes.
 struct RemoteSection {
     first: PrepareNumber,
     head: SectionHead,
-    rows: Section,
+    sequence: u64,
+    /// Of those three.
+    parity: u64,
     states: Vec<RemoteRow>,
+    claims: Vec<Claimed>,
     left: usize,
     coordinator: Option<Endpoint>,
     is_prepared: bool,
@@ -52,11 +72,24 @@ impl RemoteSection {
         self.left == 0 && self.is_prepared
     }
 
+    #[inline(always)]
+    fn sequence_of(&self, state: &RemoteRow) -> u64 {
+        self.sequence.wrapping_add(state.step.into())
+    }
+
+    #[inline]
+    fn is_intact(&self) -> bool {
+        self.parity == self.first ^ self.sequence ^ xor_of_head(self.head)
+            && self.states.iter().fold(true, |all, it| {
+                all & (it.parity == it.first_claim ^ u16::from(it.claims ^ it.step))
+            })
+    }
+
     fn row_of(&self, AttemptId { owner, serial }: AttemptId) -> Option<usize> {
-        let sequences = || self.rows.number(0)..=self.rows.number(self.states.len() - 1);
         let may_have = (owner, serial.term) == (self.head.owner, self.head.term)
-            && sequences().contains(&serial.sequence);
-        may_have.then(|| self.rows_left().find(|&row| self.rows.number(row) == serial.sequence))?
+            && serial.sequence.wrapping_sub(self.sequence) < SECTION_ROWS_MAX as u64;
+        let is_it = |&row: &usize| self.sequence_of(&self.states[row]) == serial.sequence;
+        may_have.then(|| self.rows_left().find(is_it))?
     }
 }
 
@@ -65,6 +98,7 @@ impl RemoteSection {
 pub struct RemoteSections {
     open: VecDeque<RemoteSection>,
     len: usize,
+    spares: Vec<(Vec<RemoteRow>, Vec<Claimed>)>,
     /// Empty between uses.
     builder: SectionBuilder,
     postings: Vec<Posting>,
@@ -88,8 +122,9 @@ impl RemoteSections {
 
     #[inline]
     pub fn tidy(&mut self) {
-        while self.open.front().is_some_and(RemoteSection::is_over) {
-            self.open.pop_front();
+        while let Some(over) = self.open.pop_front_if(|it| it.is_over()) {
+            let lists = (over.states, over.claims);
+            self.spares.extend((self.spares.len() < SPARES_MAX).then_some(lists));
         }
     }
 }
@@ -105,17 +140,23 @@ impl<B: Book> Leader<'_, B> {
         let last = Serial { term, sequence: rows[rows.len() - 1].sequence };
         self.leadership.participant.remote_attempts.raise_newest(AttemptId { owner, serial: last });
         let is_laggard = self.lane.peers.is_laggard(self.lane.turn, from, self.lane.disk_wait);
-        let mut postings = std::mem::take(&mut self.leadership.participant.sections.postings);
-        let (mut states, mut odd) = (Vec::with_capacity(rows.len()), vec![]);
+        let sections = &mut self.leadership.participant.sections;
+        let (mut postings, mut odd) = (std::mem::take(&mut sections.postings), vec![]);
+        let (mut states, mut claims) = sections.spares.pop().unwrap_or_default();
+        states.clear();
+        claims.clear();
+        let mut lookups = std::mem::take(&mut self.leadership.lookups);
+        lookups.wallets.extend(rows.iter().map(|it| it.leg.wallet));
+        self.find_all(&mut lookups);
+        let mut found = lookups.found.iter();
         for credits in Credit::by_attempt(rows) {
             let (Credit { sequence, identity, stamp: requested, currency, .. }, row) =
                 (credits[0], states.len());
             let stamp = stamp + Span::from_nanos(row as i64);
             postings.clear();
-            for credit in credits {
-                if let Some(posting) =
-                    self.unhindered(credit.leg, (requested, stamp), &mut Some(currency))
-                {
+            for (credit, found) in credits.iter().zip(&mut found) {
+                let (leg, times) = ((found, credit.leg.change), (requested, stamp));
+                if let Some(posting) = self.unhindered(leg, times, &mut Some(currency)) {
                     postings.push(posting);
                 }
             }
@@ -130,20 +171,27 @@ impl<B: Book> Leader<'_, B> {
                 (self.leadership.next_prepare + row as u64, Age::new(requested, identity, &[]));
             let claimant =
                 Claimant { prepare, stamp, age, is_ours: false, is_funded: true, depth: 0 };
-            let place = self.leadership.escrow.claim(&postings, claimant);
-            states.push(RemoteRow { place, result: Timestamp::ZERO, is_here: true });
+            let (first_claim, step) = (claims.len() as u16, (sequence - rows[0].sequence) as u8);
+            states.push(RemoteRow {
+                result: Timestamp::ZERO,
+                first_claim,
+                claims: postings.len() as u8,
+                step,
+                parity: first_claim ^ postings.len() as u16 ^ u16::from(step),
+                is_here: true,
+            });
             let builder = &mut self.leadership.participant.sections.builder;
-            postings.iter().for_each(|it| builder.add_posting(it.slot, it.change));
+            for &posting in &postings {
+                claims.push(self.leadership.escrow.claim_one(posting, &claimant));
+                builder.add_posting(posting.slot, posting.change);
+            }
             builder.end_row(identity, sequence);
         }
-        self.leadership.participant.sections.postings = postings;
+        (self.leadership.participant.sections.postings, self.leadership.lookups) =
+            (postings, lookups);
         if !states.is_empty() {
-            self.log_remote_section(
-                from,
-                SectionHead { owner, term, stamp },
-                head.prepares.watermark,
-                states,
-            );
+            let (watermark, head) = (head.prepares.watermark, SectionHead { owner, term, stamp });
+            self.log_remote_section(from, (head, rows[0].sequence), watermark, (states, claims));
         }
         self.lane.turn.counters.credits_unpacked += odd.len() as u64;
         odd.into_iter().for_each(|it| self.prepare(from, &head.prepares, &head.prepare(it)));
@@ -183,9 +231,9 @@ impl<B: Book> Leader<'_, B> {
     fn log_remote_section(
         &mut self,
         from: Endpoint,
-        head: SectionHead,
+        (head, sequence): (SectionHead, u64),
         watermark: Serial,
-        states: Vec<RemoteRow>,
+        (states, claims): (Vec<RemoteRow>, Vec<Claimed>),
     ) {
         let (rows, left) = (self.leadership.participant.sections.builder.finish(), states.len());
         let first = self.leadership.log_section(head, Some(watermark), &rows);
@@ -195,8 +243,10 @@ impl<B: Book> Leader<'_, B> {
         sections.open.push_back(RemoteSection {
             first,
             head,
-            rows,
+            sequence,
+            parity: first ^ sequence ^ xor_of_head(head),
             states,
+            claims,
             left,
             coordinator,
             is_prepared,
@@ -220,14 +270,15 @@ impl<B: Book> Leader<'_, B> {
                 if !state.is_here {
                     self.ledger.unpack(position);
                 } else if state.result == Timestamp::ZERO {
-                    let (sequence, at) = (section.rows.number(row), section.head.stamp_of(row));
+                    let (sequence, at) = (section.sequence_of(state), section.head.stamp_of(row));
                     votes.rows.push(Stamped { sequence, position, at });
                 } else {
-                    bunch.push(position, state.result, state.place);
+                    let times = (section.head.stamp_of(row), state.result);
+                    bunch.push(position, times, state.claims(&section.claims));
                 }
             }
             if let Some(to) = section.coordinator.filter(|_| !votes.rows.is_empty())
-                && self.ledger.passes_parity(section.rows.is_intact())
+                && self.ledger.passes_parity(section.is_intact())
             {
                 self.lane.peers.tell(to, owner, LedgerMessage::Votes(votes));
             }
@@ -249,6 +300,8 @@ impl<B: Book> Leader<'_, B> {
         if (head.from, head.term) != (section.head.owner, section.head.term) {
             return 0;
         }
+        prefetch_all(&section.states);
+        prefetch_all(&section.claims);
         let mut take = |&Stamped { sequence, position, at }: &Stamped| {
             let row = position.wrapping_sub(section.first) as usize;
             let state = section
@@ -256,11 +309,12 @@ impl<B: Book> Leader<'_, B> {
                 .get_mut(row)
                 .filter(|it| it.is_here && it.result == Timestamp::ZERO)?;
             // Only after a write-off can it be below its stamp.
-            (section.rows.number(row) == sequence && at >= section.head.stamp_of(row))
+            let stamp = section.head.stamp_of(row);
+            (sequence.wrapping_sub(section.sequence) == state.step.into() && at >= stamp)
                 .then_some(())?;
             state.result = at;
             if section.is_prepared {
-                bunch.push(position, at, state.place);
+                bunch.push(position, (stamp, at), state.claims(&section.claims));
             }
             Some(())
         };
@@ -274,16 +328,16 @@ impl<B: Book> Leader<'_, B> {
         if self.leadership.bunch.commits.is_empty() {
             return;
         }
-        let bunch = std::mem::take(&mut self.leadership.bunch);
-        let section = &mut self.leadership.participant.sections.open[at];
-        let (first, head, rows) = (section.first, section.head, std::mem::take(&mut section.rows));
-        if self.ledger.passes_parity(rows.is_intact()) {
-            self.post_rows((first, head, &rows), &bunch);
+        let mut bunch = std::mem::take(&mut self.leadership.bunch);
+        let section = &self.leadership.participant.sections.open[at];
+        let (first, stamp) = (section.first, section.head.stamp);
+        if self.ledger.passes_parity(section.is_intact()) {
+            self.post_rows(stamp, &mut bunch);
         }
         let sections = &mut self.leadership.participant.sections;
         let section = &mut sections.open[at];
         bunch.commits.iter().for_each(|it| section.states[(it.0 - first) as usize].is_here = false);
-        (section.rows, section.left) = (rows, section.left - bunch.commits.len());
+        section.left -= bunch.commits.len();
         sections.len -= bunch.commits.len();
         self.leadership.bunch = bunch.emptied();
     }
@@ -301,14 +355,13 @@ impl<B: Book> Leader<'_, B> {
     fn unpack_remote(&mut self, at: usize, row: usize) -> PrepareNumber {
         let participant = &mut self.leadership.participant;
         let section = &mut participant.sections.open[at];
-        let (RemoteRow { place, result, .. }, prepare) =
+        let (state @ RemoteRow { result, .. }, prepare) =
             (section.states[row], section.first + row as u64);
-        self.ledger.passes_parity(section.rows.is_intact());
-        let mut remote = RemoteAttempt::new(
-            section.head.attempt(&section.rows, row),
-            section.coordinator,
-            place,
-        );
+        self.ledger.passes_parity(section.is_intact());
+        let serial = Serial { term: section.head.term, sequence: section.sequence_of(&state) };
+        let attempt = AttemptId { owner: section.head.owner, serial };
+        let place = Place::of(state.claims(&section.claims));
+        let mut remote = RemoteAttempt::new(attempt, section.coordinator, place);
         (remote.is_prepared, remote.asked) = (section.is_prepared, section.asked);
         if result != Timestamp::ZERO {
             remote.rare = Some(Box::new(Rare { asked_about: None, result: Some(Some(result)) }));
