@@ -3,8 +3,8 @@
 //! A *hasty* transfer is stamped by its front's clock alone. One leader, on another machine,
 //! prepares it at or above its own `latest`: the owner's, or a participant's if the owner's is on the
 //! front's node. The attempt cannot commit without that Prepare, nor below it.
-//! So a hasty transfer may end as a commit and in no other way: for a decline, a wait or
-//! an error it goes back to its front, to be stamped with a witness after all.
+//! A plain lack of funds is declined in the same way, above the reading of the owner's leader or of a participant that
+//! checks the wallets. For any other decline, a wait or an error it goes back to its front, to be stamped with a witness after all.
 //!
 //! Each of the two clocks counts only if it is near another's, so one that is far ahead does not
 //! get into a log. The front has only older readings to compare with, but no answer rests on that.

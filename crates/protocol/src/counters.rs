@@ -190,6 +190,8 @@ counters! {
     rejections_repeated
     /// Checks that a transfer's other wallets are valid, before it is declined.
     vettings
+    /// Transfers whose payers were short, and that shared those checks as rows.
+    short_rows
     /// Attempts that only asked whether each group would prepare, as for a huge credit.
     trials
     /// Attempts aborted because a participant was busy.

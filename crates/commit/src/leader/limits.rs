@@ -40,7 +40,8 @@ impl<B: Book> Leader<'_, B> {
         // Nearly every Prepare that is not yet applied is among the open ones too.
         let open = leadership.coordinator.transfers.len() + leadership.participant.len();
         let unapplied = (leadership.next_prepare - leadership.next_applied) as usize;
-        let underway = open.max(unapplied) + leadership.then.len();
+        let underway =
+            open.max(unapplied) + leadership.then.len() + leadership.coordinator.short_rows.len();
         ((2 + times_the_limit as usize) * self.lane.turn.config.limits.requests)
             .saturating_sub(underway)
     }

@@ -31,7 +31,7 @@ mod turns;
 use std::collections::VecDeque;
 
 use meridian_model::section::Section;
-use meridian_model::{Endpoint, GroupId, Identity, Invalid, NodeId};
+use meridian_model::{Endpoint, GroupId, Identity, Invalid, NodeId, Outcome};
 use meridian_protocol::Caller;
 use meridian_protocol::ports::{Book, Safeguard, Serial, Slot};
 use meridian_protocol::sizes::ENTRY_BYTES_FULL;
@@ -64,7 +64,7 @@ use turns::Turns;
 /// What to do once a record other than a Prepare is committed.
 enum RareAfterCommit {
     Aborted(Serial),
-    Declined(Identity),
+    Declined(Identity, Outcome),
     BackedOff(Identity),
     Rejected(Identity, Invalid),
     Fenced(AttemptId),
@@ -440,7 +440,7 @@ impl<B: Book> Leader<'_, B> {
     fn follow_up(&mut self, then: RareAfterCommit) {
         match then {
             RareAfterCommit::Aborted(serial) => self.aborted(serial),
-            RareAfterCommit::Declined(identity) => self.declined(identity),
+            RareAfterCommit::Declined(identity, outcome) => self.declined(identity, outcome),
             RareAfterCommit::BackedOff(identity) => self.backed_off(identity),
             RareAfterCommit::Rejected(identity, why) => self.rejected(identity, why),
             RareAfterCommit::Fenced(attempt) => self.fenced(attempt),
@@ -492,6 +492,7 @@ impl<B: Book> Leader<'_, B> {
             // Its credits may be what a waiter can ride on.
             return self.wake();
         }
+        self.review_short_rows();
         self.give_up_front_rounds();
         if std::mem::take(&mut self.leadership.reads.are_dirty) {
             self.retry_reads();

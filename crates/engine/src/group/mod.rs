@@ -203,11 +203,7 @@ impl<B: Book> Group<B> {
             LedgerMessage::Ask { query: Query::Slice(slice), .. } => {
                 slice.wallets.iter().copied().for_each(wallet)
             }
-            LedgerMessage::Credits(Batch { rows, .. }) => {
-                let mut last = None;
-                let wallets = rows.iter().map(|it| it.leg.wallet);
-                wallets.filter(|&it| last.replace(it) != Some(it)).for_each(wallet);
-            }
+            LedgerMessage::WalletCheck(check) => check.legs.iter().for_each(|it| wallet(it.wallet)),
             LedgerMessage::Ask { query: Query::Balances { wallets, .. }, .. } => {
                 wallets.iter().take(BULK_WALLETS).copied().for_each(wallet);
             }

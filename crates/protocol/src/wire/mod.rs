@@ -371,11 +371,15 @@ pub struct WalletCheck {
     pub legs: Few<Leg>,
     /// For an operation: a step for each of those legs, whose currency counts instead.
     pub plan: Option<Box<GroupPlan>>,
+    /// If it is for hasty transfers, which need a second clock: the highest of their stamps.
+    pub hasty_until: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum WalletCheckResult {
     Valid,
+    /// They are valid, and both clocks vouch for this stamp.
+    Witnessed(Timestamp),
     Invalid(Invalid),
     /// A wallet may be among those being opened.
     Busy,
@@ -556,6 +560,7 @@ impl Message {
             Self::Confirmed { batch, .. } => batch.rows.len(),
             Self::Ledger { message: Transfers(batch), .. } => batch.rows.len(),
             Self::Ledger { message: Credits(batch), .. } => batch.rows.len(),
+            Self::Ledger { message: LedgerMessage::WalletCheck(check), .. } => check.legs.len(),
             Self::Ledger { message: Prepares(batch), .. } => batch.rows.len(),
             Self::Ledger { message: Votes(batch) | Commits(batch), .. } => batch.rows.len(),
             _ => 1,

@@ -12,6 +12,7 @@ use meridian_time::Timestamp;
 
 use super::{
     AttemptId, Batch, Credit, LedgerMessage, Message, Prepare, Query, ReadMode, Slice, Vote,
+    WalletCheckResult,
 };
 use crate::sizes::SECTION_LEGS_MAX;
 
@@ -97,6 +98,7 @@ impl Recipient {
             LedgerMessage::WalletCheck(ref wallet_check) => {
                 self.is_other(wallet_check.owner)
                     && is_stamp(wallet_check.stamp)
+                    && wallet_check.hasty_until.is_none_or(is_stamp)
                     && are_in_form(&wallet_check.legs)
                     && wallet_check
                         .plan
@@ -112,7 +114,10 @@ impl Recipient {
             LedgerMessage::Planned(ref it) => {
                 it.drawn_by <= TIMESTAMP_MAX && (it.decline.is_err() || is_planned(&it.transfer))
             }
-            LedgerMessage::WalletsChecked { participant, .. } => self.is_other(participant),
+            LedgerMessage::WalletsChecked { participant, finding, .. } => {
+                self.is_other(participant)
+                    && !matches!(finding, WalletCheckResult::Witnessed(at) if !is_stamp(at))
+            }
             LedgerMessage::Inquire { participant, identity, .. } => {
                 self.is_other(participant) && self.holds(identity.owner)
             }

@@ -1,8 +1,8 @@
 //! The owner's one pass over its fronts' batches, which makes a [section](super::sections) of a turn's plain transfers.
 //!
 //! A row stays only if it is new, its one debit is its owner's, and escrow finds nothing in the way of any leg here.
-//! **Any other row is left untouched, and comes again as a message of its own.** So this file makes no verdict:
-//! it begins just the attempts that [`transfers`](super::transfers) would begin at once.
+//! **Any other row is left untouched.** It comes again as a message of its own, or waits among the
+//! [short rows](super::short_rows). So this file makes no verdict: it begins just the attempts that [`transfers`](super::transfers) would begin at once.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,6 +24,7 @@ use rustc_hash::FxHashMap;
 use super::Leader;
 use super::pending::{ToKey, TransferKey};
 use super::sections::{Lists, OwnRow, OwnSection, Party, RowClock, Share};
+use super::short_rows::ShortRow;
 use crate::leader::claims::Lookups;
 use crate::leader::escrow::{Age, Claimant};
 use crate::ledger::{Posting, SectionHead};
@@ -93,7 +94,7 @@ enum SecondClock {
     Participant,
 }
 
-type Offer<'a> = (Endpoint, &'a TransferBatch, SecondClock);
+type Offer<'a> = (Endpoint, &'a Arc<TransferBatch>, SecondClock);
 
 impl<B: Book> Leader<'_, B> {
     /// Once in a turn, so that all its batches share their sections.
@@ -108,7 +109,7 @@ impl<B: Book> Leader<'_, B> {
         for (front, batch) in &batches {
             prefetch_all(batch.rows.bytes());
             match self.second_clock_of(*front, batch) {
-                Some(clock) => offers.push((*front, &**batch, clock)),
+                Some(clock) => offers.push((*front, batch, clock)),
                 None => self.lane.ask_all_singly(*front, self.ledger.group, batch),
             }
         }
@@ -135,6 +136,7 @@ impl<B: Book> Leader<'_, B> {
         }
         self.take_candidates(candidates, draft, &offers);
         self.begin_section(draft);
+        self.check_short_rows();
         batches.clear();
         self.leadership.coordinator.intake = Intake { batches, scratch: Some(scratch) };
     }
@@ -212,7 +214,13 @@ impl<B: Book> Leader<'_, B> {
         self.find_all(&mut all.lookups);
         for (candidate, &is_new) in all.rows.iter().zip(&all.are_new) {
             let offer @ (front, batch, _) = offers[candidate.batch];
-            if !is_new || draft.room == 0 || self.take_row(draft, all, offer, candidate).is_none() {
+            if !is_new
+                || draft.room == 0
+                || self
+                    .take_row(draft, all, offer, candidate)
+                    .or_else(|| self.take_short_row(draft, all, offer, candidate))
+                    .is_none()
+            {
                 self.lane.ask_singly(front, self.ledger.group, batch, candidate.row);
             } else if draft.builder.is_full() {
                 self.begin_section(draft);
@@ -227,7 +235,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Whether each surely has no outcome, as far as memory tells.
-    fn are_new(&self, identities: &[Identity], are_new: &mut Vec<bool>) {
+    pub(super) fn are_new(&self, identities: &[Identity], are_new: &mut Vec<bool>) {
         let (book, lost) = (&self.ledger.book, &self.ledger.state.agreement.half_applied);
         prefetch_together(|| identities.iter().for_each(|&it| book.prefetch_decision(it)));
         are_new.clear();
@@ -318,14 +326,47 @@ impl<B: Book> Leader<'_, B> {
                     &mut currency,
                 )?);
             } else {
-                let party = match draft.party_of.get(&group) {
-                    Some(&known) => known,
-                    None => self.add_party(draft, group),
-                };
-                draft.credits.push((party?, leg));
+                let party = self.party_of(draft, group)?;
+                draft.credits.push((party, leg));
             }
         }
         currency
+    }
+
+    /// None unless its payer is short, and it now waits among the [short rows](super::short_rows).
+    #[inline(never)]
+    fn take_short_row(
+        &mut self,
+        draft: &mut SectionDraft,
+        all: &Candidates,
+        (front, batch, clock): Offer,
+        candidate @ &Candidate { row, key, .. }: &Candidate,
+    ) -> Option<()> {
+        let (legs, group) = (all.legs[candidate.legs.clone()].iter().copied(), self.ledger.group);
+        let own = legs.clone().filter(|it| it.1 == group);
+        let mut own = own.zip(&all.lookups.found[candidate.first_wallet..]);
+        let ((leg, _), found) = own.find(|it| it.0.0.change < 0)?;
+        let (slot, account) = (*found)?;
+        let (debit, mut near) = (Posting::plain(slot, leg.change), None);
+        let is_short = self.leadership.escrow.is_short(&self.ledger.book, debit, draft.stamp);
+        (is_short && !self.leadership.coordinator.transfers.may_have(key)).then_some(())?;
+        let others = legs.filter(|it| it.1 != group);
+        for (_, other) in others.clone() {
+            let party = self.party_of(draft, other)?;
+            near = near.or(draft.parties[usize::from(party)].1.is_near.then_some(other));
+        }
+        let clock = if clock == SecondClock::Participant { Some(near?) } else { None };
+        let row = ShortRow { front, batch: batch.clone(), row, debit };
+        self.set_aside(row, account.terms.currency, others, clock);
+        Some(())
+    }
+
+    #[inline(always)]
+    fn party_of(&mut self, draft: &mut SectionDraft, group: GroupId) -> Option<u16> {
+        match draft.party_of.get(&group) {
+            Some(&known) => known,
+            None => self.add_party(draft, group),
+        }
     }
 
     #[inline(never)]

@@ -7,6 +7,7 @@ mod intake;
 mod packed;
 mod pending;
 mod sections;
+mod short_rows;
 mod transfers;
 mod wallet_check;
 
@@ -28,12 +29,14 @@ use intake::Intake;
 pub(super) use pending::PendingTransfer;
 use pending::Transfers;
 use sections::OwnSections;
+use short_rows::ShortRows;
 use wallet_check::PendingWalletCheck;
 
 pub struct Coordinator {
     next_sequence: u64,
     pub intake: Intake,
     pub sections: OwnSections,
+    pub short_rows: ShortRows,
     pub transfers: Transfers,
     spare_transfers: Spares<PendingTransfer>,
     pub attempts: Attempts,
@@ -59,6 +62,7 @@ impl Coordinator {
             next_sequence,
             intake: Intake::default(),
             sections: OwnSections::default(),
+            short_rows: ShortRows::default(),
             transfers: Transfers::new(turn.config.seed),
             spare_transfers: Spares::default(),
             attempts: Attempts::new(Serial { term, sequence: next_sequence }),
@@ -77,13 +81,16 @@ impl Coordinator {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.attempts.len() + self.transfers.len() > 0
+        self.attempts.len() + self.transfers.len() + self.short_rows.len() > 0
     }
 
     /// All that wait for an answer.
     pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
         let untaken = self.intake.batches.iter().map(|it| it.0);
-        untaken.chain(self.sections.fronts()).chain(self.transfers.fronts())
+        untaken
+            .chain(self.sections.fronts())
+            .chain(self.short_rows.fronts())
+            .chain(self.transfers.fronts())
     }
 
     #[inline]

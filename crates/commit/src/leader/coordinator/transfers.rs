@@ -53,6 +53,20 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
+    /// For a [short row](super::short_rows) that has its findings. If it is hasty, the floor has the second clock.
+    pub(super) fn checked_transfer(
+        &mut self,
+        caller: Caller,
+        (stamp, is_hasty): (Timestamp, bool),
+        transfer: &Transfer,
+    ) {
+        let second_clock = is_hasty.then_some(self.group());
+        if let Some(mut underway) = self.take_transfer(caller, stamp, second_clock, transfer) {
+            (underway.are_wallets_checked, underway.may_defer_decline) = (true, false);
+            self.schedule_own(underway);
+        }
+    }
+
     /// Returns it if it is yet to be scheduled.
     fn take_transfer(
         &mut self,
@@ -273,6 +287,14 @@ impl<B: Book> Leader<'_, B> {
             _ if self.leadership.lacks_disk_room => {
                 self.reject(&underway, stamp, Invalid::DiskFull)
             }
+            // It is as of `stamp`, which is above the floor, and so has both clocks.
+            EscrowVerdict::Decline(slot)
+                if underway.second_clock == Some(self.group())
+                    && underway.are_wallets_checked
+                    && !may_defer_decline =>
+            {
+                self.decline(&underway, self.short_at(slot, stamp))
+            }
             ruling if ruling > EscrowVerdict::Ride && underway.second_clock.is_some() => {
                 return self.reply(underway, stamp, Answer::NeedsWitness);
             }
@@ -346,7 +368,7 @@ impl<B: Book> Leader<'_, B> {
         let decision = Decision { transfer, outcome, attempt };
         self.leadership.log_then(
             &Record::Decline(decision),
-            RareAfterCommit::Declined(underway.transfer.identity),
+            RareAfterCommit::Declined(underway.transfer.identity, outcome),
         );
     }
 
@@ -371,7 +393,7 @@ impl<B: Book> Leader<'_, B> {
     pub fn flush_deferred_declines(&mut self) -> bool {
         let deferred_declines = std::mem::take(&mut self.leadership.coordinator.deferred_declines);
         deferred_declines.iter().for_each(|&(identity, _)| self.end_deferral(identity));
-        !deferred_declines.is_empty()
+        self.end_short_rows_wait() || !deferred_declines.is_empty()
     }
 
     fn end_deferral(&mut self, identity: Identity) {
@@ -430,10 +452,7 @@ impl<B: Book> Leader<'_, B> {
         self.schedule_own(underway);
     }
 
-    pub(crate) fn declined(&mut self, identity: Identity) {
-        // If not, the tenure is about to end, and the caller is sent to the next leader.
-        let Ok(decided) = self.ledger.book.decision(identity) else { return };
-        let outcome = decided.expect("it was just applied").outcome;
+    pub(crate) fn declined(&mut self, identity: Identity, outcome: Outcome) {
         let underway = self
             .leadership
             .coordinator

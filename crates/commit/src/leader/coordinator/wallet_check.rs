@@ -27,15 +27,19 @@ pub struct PendingWalletCheck {
     groups: Vec<Asked>,
 }
 
-struct Asked {
-    group: GroupId,
+pub(super) struct Asked {
+    pub group: GroupId,
     sent: Option<Sent>,
     /// It was sent to a nearby replica, and not to the leader.
     is_nearby: bool,
 }
 
 impl Asked {
-    fn send(
+    pub fn new(group: GroupId, is_nearby: bool) -> Self {
+        Self { group, sent: None, is_nearby }
+    }
+
+    fn send_for(
         &mut self,
         lane: &mut Context,
         (owner, id): (GroupId, u64),
@@ -43,15 +47,30 @@ impl Asked {
     ) {
         let (sharding, group) = (lane.turn.config.topology.sharding, self.group);
         let legs = underway.transfer.legs.iter().filter(|it| sharding.group_of(it.wallet) == group);
-        let currency = underway.currency.expect("the owner's own leg has set it");
         let wallet_check = WalletCheck {
             owner,
             id,
             stamp: underway.stamp,
-            currency,
+            currency: underway.currency.expect("the owner's own leg has set it"),
             legs: Few::from_iter(legs.copied()),
             plan: underway.transfer.plan_for(group, sharding),
+            hasty_until: None,
         };
+        self.send(lane, wallet_check);
+    }
+
+    /// If so, only the leader is asked next.
+    pub fn is_overdue(&mut self, lane: &mut Context) -> bool {
+        let patience = if self.is_nearby { timing::SILENCE } else { timing::RESEND };
+        let is_overdue = lane.peers.should_resend(lane.turn, self.group, self.sent, patience);
+        if is_overdue && std::mem::take(&mut self.is_nearby) {
+            lane.peers.watch_nearby_replica(lane.turn, self.group);
+        }
+        is_overdue
+    }
+
+    pub fn send(&mut self, lane: &mut Context, wallet_check: WalletCheck) {
+        let group = self.group;
         // A near leader has its transfers' Prepares to answer anyway, so we hear soonest if it is gone.
         let has_near_leader =
             lane.peers.routes.leader(group).is_some_and(|it| lane.turn.is_in_our_region(it.node));
@@ -110,12 +129,9 @@ impl<B: Book> Leader<'_, B> {
         let id = self.lane.turn.rng.random();
         // Its leader may be keeping this draw's turn.
         let keeper = underway.transfer.original().map(|it| sharding.group_of(it.owner));
-        let mut groups = Vec::from_iter(others.into_iter().map(|group| Asked {
-            group,
-            sent: None,
-            is_nearby: keeper != Some(group),
-        }));
-        groups.iter_mut().for_each(|it| it.send(&mut self.lane, (owner, id), &underway));
+        let mut groups =
+            Vec::from_iter(others.into_iter().map(|it| Asked::new(it, keeper != Some(it))));
+        groups.iter_mut().for_each(|it| it.send_for(&mut self.lane, (owner, id), &underway));
         self.lane.turn.counters.vettings += 1;
         let identity = underway.transfer.identity;
         self.leadership
@@ -131,7 +147,7 @@ impl<B: Book> Leader<'_, B> {
         if let Some(original) = original.filter(|&it| !self.keeps(it)) {
             let group = self.ledger.sharding.group_of(original.owner);
             let unawaited = (self.group(), self.lane.turn.rng.random());
-            Asked { group, sent: None, is_nearby: false }.send(&mut self.lane, unawaited, underway);
+            Asked::new(group, false).send_for(&mut self.lane, unawaited, underway);
         }
     }
 
@@ -150,7 +166,11 @@ impl<B: Book> Leader<'_, B> {
             &mut Some(wallet_check.currency),
         ) {
             _ if self.ledger.flaw().is_some() => WalletCheckResult::Busy,
-            Ok(_) => WalletCheckResult::Valid,
+            Ok(_) => {
+                let stamps = wallet_check.hasty_until.map(|highest| (wallet_check.stamp, highest));
+                let second = stamps.and_then(|it| self.witnessed_stamp_of_all(from, it, true));
+                second.map_or(WalletCheckResult::Valid, WalletCheckResult::Witnessed)
+            }
             Err(LookupError::NotYet) => WalletCheckResult::Busy,
             // Committing the stamp proves that no newer leader has opened the wallet.
             Err(LookupError::Invalid(why)) => {
@@ -176,6 +196,9 @@ impl<B: Book> Leader<'_, B> {
         participant: GroupId,
         finding: WalletCheckResult,
     ) {
+        if self.short_rows_checked(id, participant, finding) {
+            return;
+        }
         let Some(PendingWalletCheck { identity, groups, .. }) =
             self.leadership.coordinator.wallet_checks.get_mut(&id)
         else {
@@ -184,9 +207,11 @@ impl<B: Book> Leader<'_, B> {
         let Some(at) = groups.iter().position(|it| it.group == participant) else { return };
         match finding {
             WalletCheckResult::Valid if groups.len() > 1 => drop(groups.swap_remove(at)),
+            // Only a lot asks for that.
+            WalletCheckResult::Witnessed(_) => {}
             WalletCheckResult::Unsure => {
                 if std::mem::take(&mut groups[at].is_nearby) {
-                    groups[at].send(
+                    groups[at].send_for(
                         &mut self.lane,
                         (self.ledger.group, id),
                         &self.leadership.coordinator.transfers[&*identity],
@@ -220,18 +245,15 @@ impl<B: Book> Leader<'_, B> {
 
     /// One that waits for long goes back to its front, which knows whether anyone still wants it.
     pub(crate) fn sweep_wallet_checks(&mut self) {
+        self.sweep_short_rows();
         let (lane, mut expired) = (&mut self.lane, vec![]);
         for (&id, PendingWalletCheck { identity, began, groups }) in
             &mut self.leadership.coordinator.wallet_checks
         {
             expired.extend((lane.turn.now - *began > timing::REQUEST_DEADLINE).then_some(id));
             for asked in groups {
-                let patience = if asked.is_nearby { timing::SILENCE } else { timing::RESEND };
-                if lane.peers.should_resend(lane.turn, asked.group, asked.sent, patience) {
-                    if std::mem::take(&mut asked.is_nearby) {
-                        lane.peers.watch_nearby_replica(lane.turn, asked.group);
-                    }
-                    asked.send(
+                if asked.is_overdue(lane) {
+                    asked.send_for(
                         lane,
                         (self.ledger.group, id),
                         &self.leadership.coordinator.transfers[&*identity],

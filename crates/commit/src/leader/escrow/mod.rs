@@ -329,6 +329,12 @@ impl Escrow {
         ruling
     }
 
+    /// It reads no claim, and errs towards yes.
+    #[inline]
+    pub fn has_claims(&self, slot: Slot) -> bool {
+        self.wallets.has(slot)
+    }
+
     #[inline]
     pub fn is_short(
         &self,

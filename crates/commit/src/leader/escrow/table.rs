@@ -161,6 +161,11 @@ impl ClaimTable {
     }
 
     #[inline(always)]
+    pub fn has(&self, slot: Slot) -> bool {
+        self.entries[self.find(slot)] != VACANT
+    }
+
+    #[inline(always)]
     pub fn get(&self, slot: Slot) -> Option<Claims<'_>> {
         let (entry, flip) = (self.entries[self.find(slot)], &self.has_met_flip);
         Some(match entry.kind() {

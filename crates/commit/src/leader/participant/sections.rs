@@ -218,13 +218,20 @@ impl<B: Book> Leader<'_, B> {
         let widen = |(low, high): (Timestamp, Timestamp), it: &Credit| {
             (low.min(it.stamp), high.max(it.stamp))
         };
-        let (lowest, highest) = rows.iter().fold((Timestamp::MAX, Timestamp::ZERO), widen);
-        self.witnessed_stamp(from, lowest, head.needs_clock)?;
-        Some(self.leadership.stamp_above_floor(self.witnessed_stamp(
-            from,
-            highest,
-            head.needs_clock,
-        )?))
+        let stamps = rows.iter().fold((Timestamp::MAX, Timestamp::ZERO), widen);
+        let witnessed = self.witnessed_stamp_of_all(from, stamps, head.needs_clock)?;
+        Some(self.leadership.stamp_above_floor(witnessed))
+    }
+
+    /// For requests whose stamps lie between these two.
+    pub(crate) fn witnessed_stamp_of_all(
+        &self,
+        from: Endpoint,
+        (lowest, highest): (Timestamp, Timestamp),
+        needs_clock: bool,
+    ) -> Option<Timestamp> {
+        self.witnessed_stamp(from, lowest, needs_clock)?;
+        self.witnessed_stamp(from, highest, needs_clock)
     }
 
     #[inline(always)]
