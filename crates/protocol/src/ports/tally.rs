@@ -178,6 +178,22 @@ impl Tally {
     }
 }
 
+/// Kinds are in the order of their keys.
+#[inline]
+pub fn kind_of_tally(key: &TallyKey) -> u64 {
+    key[0] >> Slot::BITS
+}
+
+/// For the kinds that a capture, void or refund reads: the words that name its original, or one wallet's part of a hold.
+#[inline]
+pub fn subject_of_tally(key: &TallyKey) -> Option<&[u64]> {
+    match kind_of_tally(key) << Slot::BITS {
+        DRAWN => Some(&key[..4]),
+        HOLD => Some(&key[..5]),
+        _ => None,
+    }
+}
+
 /// What a tally adds to the [digest](super::posting_digest) of a book's history. It is linear, so the
 /// amounts of one key may be added up at any time.
 pub fn tally_digest(key: TallyKey, amount: i64) -> u64 {
@@ -223,7 +239,13 @@ impl TallyRange {
 
     /// Reads of one kind tend to follow each other through the keys.
     pub fn kind(&self) -> u64 {
-        self.keys.start[0] >> Slot::BITS
+        kind_of_tally(&self.keys.start)
+    }
+
+    /// The [subject](subject_of_tally) of all its keys, if they have one.
+    #[inline]
+    pub fn subject(&self) -> Option<&[u64]> {
+        subject_of_tally(&self.keys.start).filter(|it| self.keys.end.starts_with(it))
     }
 
     pub fn drawn_from(Position { timestamp, identity: original }: Position) -> Self {

@@ -12,6 +12,8 @@ use super::{Account, HoldSums, Slot, Tally, TallyKey, tally_digest};
 
 /// So many reservations are looked over for each one that is added, and dropped if they have expired.
 const SWEPT_PER_WRITE: usize = 4;
+/// So many share one search for the place to go on from.
+const WRITES_PER_SWEEP: usize = 16;
 /// So no table is large enough for its growth, or a check of it, to hold up a lane.
 const PART_WALLETS: usize = 32_768;
 
@@ -122,6 +124,7 @@ struct Part {
     held: CheckedMap<Held, { PART_WALLETS / 64 }>,
     amended: CheckedMap<Amendments, { PART_WALLETS / 64 }>,
     swept: (Slot, Timestamp),
+    holds: usize,
     /// Of `reserved` and `amended`, kept from the changes that are made to them.
     digest: u64,
 }
@@ -129,8 +132,8 @@ struct Part {
 #[derive(Default)]
 pub struct TallyIndex {
     parts: Vec<Part>,
-    /// Each new hold sweeps its own part and the one after this.
-    swept: usize,
+    /// New holds sweep their own parts, and all parts in turn.
+    holds: usize,
     has_met_flip: Cell<bool>,
     horizon: Timestamp,
     /// See [`Book::count_holds_apart`](super::Book::count_holds_apart).
@@ -181,9 +184,16 @@ impl TallyIndex {
         self.apart.iter_mut().for_each(|it| it.add(key, amount, self.horizon));
         if let (Some(Tally::Expiring { slot, .. }), 1..) = (Tally::of(key), amount) {
             let horizon = self.horizon.max(timestamp - Self::RETENTION);
-            self.part_mut(slot).sweep(horizon);
-            self.swept = (self.swept + 1) % self.parts.len();
-            self.parts[self.swept].sweep(horizon);
+            let own = self.part_mut(slot);
+            own.holds += 1;
+            if own.holds.is_multiple_of(WRITES_PER_SWEEP) {
+                own.sweep(horizon);
+            }
+            self.holds += 1;
+            if self.holds.is_multiple_of(WRITES_PER_SWEEP) {
+                let next = self.holds / WRITES_PER_SWEEP % self.parts.len();
+                self.parts[next].sweep(horizon);
+            }
             self.apart.iter_mut().for_each(|it| it.sweep(horizon));
             self.horizon = horizon;
         }
@@ -288,8 +298,9 @@ impl Part {
 
     fn sweep(&mut self, horizon: Timestamp) {
         let next = self.reserved.after(Some(self.swept)).chain(self.reserved.after(None));
-        let next =
-            next.take(SWEPT_PER_WRITE.min(self.reserved.len())).inspect(|it| self.swept = it.0);
+        let next = next
+            .take((SWEPT_PER_WRITE * WRITES_PER_SWEEP).min(self.reserved.len()))
+            .inspect(|it| self.swept = it.0);
         let expired = next.filter(|((_, expiry), _)| *expiry < horizon);
         for ((slot, expiry), amount) in Vec::from_iter(expired) {
             self.reserve(slot, expiry, amount.wrapping_neg());

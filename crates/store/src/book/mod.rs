@@ -34,7 +34,7 @@ use meridian_time::Timestamp;
 
 use crate::cache::Patience::{CacheOnly, Wait};
 use crate::codec::{self, Opening};
-use crate::memory::{FETCHED_AT_ONCE, Guide, Memtable, Tallies, Visitor, Wallets};
+use crate::memory::{FETCHED_AT_ONCE, Guide, Memtable, TallySums, Visitor, Wallets};
 use crate::runs::Bookmarks;
 pub use archive_scrub::ArchiveHealth;
 pub(crate) use firsts::{Bounds, Encoded, Firsts};
@@ -111,6 +111,19 @@ impl Visitor for SumAbove {
 }
 
 impl Book {
+    /// See [`TallyGuide::visit`](crate::memory::TallyGuide::visit). Each memtable has its own limit.
+    fn visit_unsaved_tallies(
+        &self,
+        past: &mut Past,
+        asked: (&TallyRange, usize),
+        mut each: impl FnMut(TallyKey, i64),
+    ) {
+        if let Some((frozen, guide)) = &mut past.frozen {
+            self.wallets.note(guide.tallies.visit(&frozen.tallies, asked, &mut each));
+        }
+        self.wallets.note(self.guide.borrow_mut().tallies.visit(&self.active.tallies, asked, each));
+    }
+
     pub(crate) fn load(shelf: Arc<Shelf>) -> io::Result<Self> {
         let edition = shelf.edition();
         let mut wallets = Wallets::default();
@@ -344,7 +357,7 @@ impl meridian_engine::Book for Book {
         range: &TallyRange,
         limit: usize,
     ) -> Result<Vec<(TallyKey, i64)>, Unreadable> {
-        let (past, mut found) = (&mut *self.past.borrow_mut(), Tallies::default());
+        let (past, mut found) = (&mut *self.past.borrow_mut(), TallySums::default());
         let mut take = |key, amount| found.add(key, amount);
         self.shelf.check(past.edition.archive.tallies(
             range,
@@ -353,20 +366,15 @@ impl meridian_engine::Book for Book {
             Wait,
             &mut take,
         ))?;
-        for memtable in past.memtables(&self.active) {
-            memtable.tallies.within(range).take(limit).for_each(|(key, amount)| take(key, amount));
-            self.wallets.note(memtable.tallies.flips.check());
-        }
+        self.visit_unsaved_tallies(past, (range, limit), take);
         Ok(found.iter().take(limit).collect())
     }
 
     fn tally_sum(&self, range: &TallyRange) -> Result<i64, Unreadable> {
         let past = &mut *self.past.borrow_mut();
-        let archived =
+        let mut sum =
             self.shelf.check(past.edition.archive.tally_sum(range, &mut past.bookmarks))?;
-        let unsaved = past.memtables(&self.active).flat_map(|it| it.tallies.within(range));
-        let sum = unsaved.fold(archived, |sum, (_, amount)| sum.wrapping_add(amount));
-        self.wallets.note(past.memtables(&self.active).try_for_each(|it| it.tallies.flips.check()));
+        self.visit_unsaved_tallies(past, (range, usize::MAX), |_, it| sum = sum.wrapping_add(it));
         Ok(sum)
     }
 
@@ -385,17 +393,14 @@ impl meridian_engine::Book for Book {
     }
 
     fn count_holds_apart(&mut self, is_on: bool) {
-        let (past, horizon) = (self.past.get_mut(), self.index.horizon());
+        let (past, horizon) = (&mut *self.past.borrow_mut(), self.index.horizon());
         if !is_on {
             self.index.apart = None;
         } else if self.index.apart.is_none()
             && let Ok(mut sums) = self.shelf.check(past.edition.archive.hold_sums(horizon))
         {
-            for Memtable { tallies, .. } in past.memtables(&self.active) {
-                let holds = TallyRange::all_holds();
-                tallies.within(&holds).for_each(|(key, amount)| sums.add(key, amount, horizon));
-                self.wallets.note(tallies.flips.check());
-            }
+            let holds = (&TallyRange::all_holds(), usize::MAX);
+            self.visit_unsaved_tallies(past, holds, |key, amount| sums.add(key, amount, horizon));
             self.index.apart = Some(sums);
         }
     }

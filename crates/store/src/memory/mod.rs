@@ -10,6 +10,7 @@ mod postings;
 mod sorting;
 mod summaries;
 mod tallies;
+mod tally_sums;
 mod wallets;
 
 use crate::codec::Opening;
@@ -18,7 +19,8 @@ pub use decisions::{DecisionIndex, Decisions, IdentityHasher, Unsaved};
 pub use postings::{Posting, Postings, WalletOrder};
 pub use sorting::sort;
 pub use summaries::{Summaries, Visitor};
-pub use tallies::Tallies;
+pub use tallies::{Tallies, TallyGuide};
+pub use tally_sums::TallySums;
 pub use wallets::Wallets;
 
 /// So many rows wait for memory side by side. A miss then costs about a tenth of what it does alone.
@@ -59,11 +61,12 @@ impl Memtable {
 pub struct Guide {
     pub decisions: DecisionIndex,
     pub summaries: Summaries,
+    pub tallies: TallyGuide,
 }
 
 impl Guide {
     /// For the next memtable.
     pub fn successor(&self) -> Self {
-        Self { decisions: self.decisions.successor(), summaries: Summaries::default() }
+        Self { decisions: self.decisions.successor(), ..Self::default() }
     }
 }

@@ -44,8 +44,8 @@ pub fn from_memtable(
     }
     write_decisions(&mut run, memtable, &mut namings)?;
     write_postings(&mut run, &memtable.postings, &order, &namings)?;
-    let mut tallies = memtable.tallies.iter();
-    let sum = memtable.tallies.iter().fold(0i64, |sum, (_, amount)| sum.wrapping_add(amount));
+    let mut tallies = memtable.tallies.sums().into_iter();
+    let sum = tallies.as_slice().iter().fold(0i64, |sum, it| sum.wrapping_add(it.1));
     run.tallies(sum, || Ok(tallies.next()))?;
     let identities = memtable.decisions.by_hash(hasher);
     run.table(IDENTITIES, |table, run| {
