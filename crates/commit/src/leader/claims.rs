@@ -1,6 +1,6 @@
 //! What the coordinator and the participant both do with [`escrow`](super::escrow): rule, claim, wait, post and release.
 
-use meridian_model::{Currency, WalletId, prefetch_together};
+use meridian_model::{Currency, WalletId};
 use meridian_protocol::ports::{Account, Book, Slot};
 use meridian_time::{Span, Timestamp};
 
@@ -125,15 +125,11 @@ impl<B: Book> Leader<'_, B> {
     /// Looks up all the wallets of a pass, and fetches their claims.
     #[inline]
     pub(super) fn find_all(&self, Lookups { wallets, found }: &mut Lookups) {
-        let (book, escrow) = (&self.ledger.book, &self.leadership.escrow);
-        prefetch_together(|| wallets.iter().for_each(|&it| _ = book.prefetch_wallet(it, 0)));
-        prefetch_together(|| {
-            let slots = wallets.iter().filter_map(|&it| book.prefetch_wallet(it, 1));
-            slots.for_each(|slot| escrow.prefetch(slot, 0));
-        });
-        found.clear();
-        found.extend(wallets.drain(..).map(|it| book.find(it).map(|it| (it, book.account(it)))));
-        found.iter().flatten().for_each(|&(slot, _)| escrow.prefetch(slot, 1));
+        self.ledger.book.find_all(wallets, found);
+        wallets.clear();
+        for step in 0..2 {
+            found.iter().flatten().for_each(|it| self.leadership.escrow.prefetch(it.0, step));
+        }
     }
 
     /// The posting, if its wallet was open when it was `requested`, holds the currency, and can take it with ease

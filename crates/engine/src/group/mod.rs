@@ -200,9 +200,6 @@ impl<B: Book> Group<B> {
                     self.ledger.state.participant_votes.prefetch(head.owner);
                 }
             }
-            LedgerMessage::Ask { query: Query::Slice(slice), .. } => {
-                slice.wallets.iter().copied().for_each(wallet)
-            }
             LedgerMessage::WalletCheck(check) => check.legs.iter().for_each(|it| wallet(it.wallet)),
             LedgerMessage::Ask { query: Query::Balances { wallets, .. }, .. } => {
                 wallets.iter().take(BULK_WALLETS).copied().for_each(wallet);

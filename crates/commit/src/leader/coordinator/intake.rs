@@ -10,10 +10,8 @@ use std::sync::Arc;
 use meridian_model::feed::BACKDATED_MAX;
 use meridian_model::packing::Unpacker;
 use meridian_model::section::SectionBuilder;
-use meridian_model::{
-    Currency, Endpoint, GroupId, Identity, Leg, prefetch_all, prefetch_end, prefetch_together,
-};
-use meridian_protocol::ports::{Book, Read};
+use meridian_model::{Currency, Endpoint, GroupId, Identity, Leg, prefetch_all, prefetch_end};
+use meridian_protocol::ports::Book;
 use meridian_protocol::sizes::SECTION_LEGS_MAX;
 use meridian_protocol::wire::{
     Batch, Credit, CreditHead, LedgerMessage, PrepareHead, TransferBatch,
@@ -237,11 +235,7 @@ impl<B: Book> Leader<'_, B> {
     /// Whether each surely has no outcome, as far as memory tells.
     pub(super) fn are_new(&self, identities: &[Identity], are_new: &mut Vec<bool>) {
         let (book, lost) = (&self.ledger.book, &self.ledger.state.agreement.half_applied);
-        prefetch_together(|| identities.iter().for_each(|&it| book.prefetch_decision(it)));
-        are_new.clear();
-        are_new.extend(identities.iter().map(|&it| {
-            book.page_in(Read::Decision(it)).is_none() && matches!(book.decision(it), Ok(None))
-        }));
+        book.are_new(identities, are_new);
         if !lost.is_empty() {
             are_new
                 .iter_mut()

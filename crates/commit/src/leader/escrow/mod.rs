@@ -161,6 +161,8 @@ pub struct Escrow {
     alarms: VecDeque<(Timestamp, Slot)>,
     /// The highest that has rung. None rings twice, so it stays overdue even if the clock goes back.
     pub rung: Timestamp,
+    /// It rises whenever claims end.
+    pub releases: u64,
 }
 
 impl Escrow {
@@ -174,6 +176,7 @@ impl Escrow {
             woken: vec![],
             alarms: VecDeque::new(),
             rung: Timestamp::ZERO,
+            releases: 0,
         }
     }
 
@@ -430,6 +433,7 @@ impl Escrow {
         place: Place,
         committed: Option<Timestamp>,
     ) {
+        self.releases += 1;
         if !self.draws.is_empty() {
             self.end_draws(stamp);
         }
@@ -444,6 +448,7 @@ impl Escrow {
     /// the first step of [`Self::prefetch`].
     #[inline]
     pub fn release_all(&mut self, claims: &mut Vec<Committed>) {
+        self.releases += 1;
         claims.retain(|&(Claimed { slot, hint }, ..)| {
             let is_done = self.wallets.remove_lone(slot, hint);
             if !is_done {

@@ -21,7 +21,7 @@ use super::Leader;
 use super::blocked::{Obstacle, Read};
 use super::strong::Confirmation;
 
-/// A slice looks at its blocked wallets at each event, and so only this often. They then wait where that costs nothing.
+/// A slice looks at its blocked wallets whenever claims have ended, and so only this often. They then wait where that costs nothing.
 const LOOKS_MAX: u8 = 24;
 
 /// A wallet of a slice that has no answer yet.
@@ -61,6 +61,8 @@ pub struct Slices {
     unconfirmed_wallets: usize,
     /// Those that may be answered, and have wallets that are blocked.
     confirmed: Vec<OpenSlice>,
+    /// [`Escrow::releases`](crate::leader::escrow::Escrow::releases) when those were last looked at.
+    looked_after: Option<u64>,
 }
 
 impl Slices {
@@ -100,15 +102,18 @@ impl<B: Book> Leader<'_, B> {
         let may_wait = confirmation.is_none_or(|it| it.front_round.is_none());
         let may_wait = may_wait && !self.lane.turn.unpacks_at_random();
         let settled = self.settled_until().max(at);
-        for (&wallet, &place) in asked.wallets.iter().zip(asked.places.iter()) {
+        let mut lookups = std::mem::take(&mut self.leadership.lookups);
+        lookups.wallets.extend_from_slice(&asked.wallets);
+        self.find_all(&mut lookups);
+        let named = asked.wallets.iter().zip(asked.places.iter());
+        for ((&wallet, &place), found) in named.zip(&lookups.found) {
             let (book, escrow) = (&self.ledger.book, &self.leadership.escrow);
-            let Some(slot) = book.find(wallet).filter(|_| is_leased) else {
+            let Some(&(slot, ref account)) = found.as_ref().filter(|_| is_leased) else {
                 self.read_singly(slice.caller_of(place), at, wallet, asked.how);
                 continue;
             };
-            let account = book.account(slot);
             let is_old = account.opened_at <= at;
-            if is_old && book.ceiling(slot) <= at && escrow.oldest_claim(slot).is_none() {
+            if is_old && book.ceiling(slot) <= at && !escrow.has_claims(slot) {
                 let balance = account.balance;
                 slice.unsent.push(SliceRow { place, balance, from: at, until: settled });
             } else if is_old && may_wait {
@@ -118,6 +123,7 @@ impl<B: Book> Leader<'_, B> {
                 self.read_singly(slice.caller_of(place), at, wallet, asked.how);
             }
         }
+        self.leadership.lookups = lookups;
         self.lane.turn.counters.reads_blocked += slice.pending.len() as u64;
         match confirmation {
             _ if slice.len() == 0 => {}
@@ -226,6 +232,11 @@ impl<B: Book> Leader<'_, B> {
         let may_wait = slice.looks < LOOKS_MAX && !self.lane.turn.unpacks_at_random();
         let mut pending = std::mem::take(&mut slice.pending);
         let count = pending.len();
+        for it in &pending {
+            self.leadership.escrow.prefetch(it.slot, 0);
+            self.ledger.book.prefetch(it.slot);
+        }
+        pending.iter().for_each(|it| self.leadership.escrow.prefetch(it.slot, 1));
         pending.retain_mut(|it| {
             match self.try_wallet(it) {
                 Ok(row) => {
@@ -244,6 +255,10 @@ impl<B: Book> Leader<'_, B> {
 
     /// After an event that may have ended a claim.
     pub(super) fn retry_slices(&mut self) {
+        let releases = Some(self.leadership.escrow.releases);
+        if std::mem::replace(&mut self.leadership.reads.slices.looked_after, releases) == releases {
+            return;
+        }
         let mut slices = std::mem::take(&mut self.leadership.reads.slices.confirmed);
         slices.retain_mut(|slice| {
             self.look_again(slice);
@@ -255,6 +270,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// So a quiet group, which has few events, keeps no slice open for long either.
     pub(crate) fn age_slices(&mut self) {
+        self.leadership.reads.slices.looked_after = None;
         for slice in &mut self.leadership.reads.slices.confirmed {
             slice.looks = slice.looks.saturating_add(LOOKS_MAX / 2);
         }
