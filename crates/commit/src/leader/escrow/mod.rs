@@ -38,6 +38,7 @@ use crate::ledger::{Posting, PrepareNumber};
 use crate::money::{Fit, Funds, Undecided};
 pub use age::{Age, RetryAges};
 use contended::{Claim, ContendedWallet};
+use operations::OperationClaims;
 use table::{ClaimTable, Claims};
 
 /// How many riders may wait to be decided one after another. A chain grows at the pace of its
@@ -399,8 +400,8 @@ impl Escrow {
     #[inline(always)]
     pub fn claim_one(&mut self, posting: Posting, by: &Claimant) -> Claimed {
         let Posting { slot, change, kind } = posting;
-        let is_plain = kind == ActionKind::Post && by.depth == 0;
-        let hint = if is_plain { self.wallets.add_plain(slot, change, by) } else { None };
+        let is_plain = OperationClaims::leave_out(kind) && by.depth == 0;
+        let hint = if is_plain { self.wallets.add_plain(slot, (change, kind), by) } else { None };
         Claimed { slot, hint: hint.unwrap_or_else(|| self.claim_contended(posting, *by)) }
     }
 

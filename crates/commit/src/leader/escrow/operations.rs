@@ -24,6 +24,12 @@ pub struct OperationClaims {
 }
 
 impl OperationClaims {
+    /// Whether such a claim counts only by its amount, so that its wallet need not be contended.
+    #[inline(always)]
+    pub fn leave_out(kind: ActionKind) -> bool {
+        matches!(kind, ActionKind::Post | ActionKind::Reserve | ActionKind::Expect)
+    }
+
     /// `sign` is 1 for a claim that is made, and -1 for one that ends.
     #[cold]
     pub fn count(&mut self, kind: ActionKind, change: i64, sign: i32) {

@@ -1,4 +1,4 @@
-//! The claims on a wallet that has only *plain* ones, which are ordinary postings that ride on nothing.
+//! The claims on a wallet that has only *plain* ones, which are ordinary postings and steps of new holds that ride on nothing.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -30,6 +30,7 @@ pub struct PlainClaim {
     since: Timestamp,
     tie_break: u64,
     parity: u16,
+    kind: ActionKind,
     is_ordinary: bool,
     is_ours: bool,
     is_funded: bool,
@@ -38,7 +39,7 @@ pub struct PlainClaim {
 
 impl PlainClaim {
     #[inline(always)]
-    pub fn new(change: i64, by: &Claimant) -> Self {
+    pub fn new((change, kind): (i64, ActionKind), by: &Claimant) -> Self {
         let Claimant { prepare, stamp, age, is_ours, is_funded, .. } = *by;
         let (Age { is_ordinary, since, tie_break }, parity, is_open) = (age, 0, true);
         let claim = Self {
@@ -48,6 +49,7 @@ impl PlainClaim {
             since,
             tie_break,
             parity,
+            kind,
             is_ordinary,
             is_ours,
             is_funded,
@@ -58,7 +60,7 @@ impl PlainClaim {
 
     #[inline(always)]
     fn xor(&self) -> u16 {
-        let flags = u16::from(self.is_ours ^ self.is_funded ^ self.is_open);
+        let flags = u16::from(self.is_ours ^ self.is_funded ^ self.is_open) ^ self.kind as u16;
         fold((self.stamp.as_nanos() ^ self.change) as u64 ^ self.prepare) ^ flags ^ self.parity
     }
 
@@ -79,7 +81,7 @@ impl PlainClaim {
         } = *self;
         let age = Age { is_ordinary, since, tie_break };
         let by = Claimant { prepare, stamp, age, is_ours, is_funded, depth: 0 };
-        Claim::new(change, ActionKind::Post, by)
+        Claim::new(change, self.kind, by)
     }
 
     #[cfg(feature = "sabotage")]
@@ -314,7 +316,8 @@ fn any_flipped_bit_of_a_plain_claim_or_of_the_sums_is_met_before_it_is_told() {
         |it, _| it.is_ours ^= true,
         |it, _| it.is_open ^= true,
     ];
-    let claim = |step| PlainClaim::new(-60, &super::table::tests::claimant(step));
+    let claim =
+        |step| PlainClaim::new((-60, ActionKind::Post), &super::table::tests::claimant(step));
     let list = || {
         let mut list = ClaimList::default();
         assert_eq!([1, 2].map(|step| list.add(claim(step))), [Some(0), Some(1)]);

@@ -11,6 +11,7 @@ use std::cell::Cell;
 use std::hash::BuildHasher;
 
 use meridian_model::{prefetch_beyond, prefetch_whole};
+use meridian_money::ActionKind;
 use meridian_protocol::ports::Slot;
 use meridian_time::Timestamp;
 
@@ -222,7 +223,12 @@ impl ClaimTable {
     /// For a claimant that rides on nothing. Returns the claim's hint, for its [`Place`].
     /// None, with nothing claimed, if the wallet is contended or must be.
     #[inline(always)]
-    pub fn add_plain(&mut self, slot: Slot, change: i64, by: &Claimant) -> Option<u32> {
+    pub fn add_plain(
+        &mut self,
+        slot: Slot,
+        change: (i64, ActionKind),
+        by: &Claimant,
+    ) -> Option<u32> {
         let (at, claim) = (self.find_room(slot), PlainClaim::new(change, by));
         let entry = self.entries[at];
         let list = match entry.kind() {
@@ -377,7 +383,6 @@ pub(super) mod tests {
     use std::collections::BTreeMap;
 
     use meridian_model::scatter;
-    use meridian_money::ActionKind;
 
     use super::super::Age;
     use super::super::contended::Claim;
@@ -398,7 +403,7 @@ pub(super) mod tests {
             let slot = (random % if is_burst { 1_000 } else { 20 }) as Slot;
             let (by, change, mut place) =
                 (claimant(step), (random >> 20) as i64 % 99 - 49, Place::default());
-            match table.add_plain(slot, change, &by) {
+            match table.add_plain(slot, (change, ActionKind::Post), &by) {
                 Some(hint) => place = Place(hint),
                 None => _ = table.contend(slot).add(Claim::new(change, ActionKind::Post, by)),
             }
@@ -435,7 +440,7 @@ pub(super) mod tests {
     #[test]
     fn a_stuck_claim_keeps_no_later_ones_in_memory_and_hints_may_wrap() {
         let mut table = ClaimTable::new(1);
-        let mut add = |step| table.add_plain(7, -1, &claimant(step)).unwrap();
+        let mut add = |step| table.add_plain(7, (-1, ActionKind::Post), &claimant(step)).unwrap();
         let hints = Vec::from_iter((0..70_000).map(&mut add));
         for step in 1..69_999 {
             assert!(table.remove_plain(7, claimant(step).stamp, Place(hints[step as usize])));
@@ -451,7 +456,7 @@ pub(super) mod tests {
     fn no_flipped_bit_of_an_entry_hides_a_claim() {
         for bit in 0..64 {
             let mut table = ClaimTable::new(1);
-            table.add_plain(7, -60, &claimant(1));
+            table.add_plain(7, (-60, ActionKind::Post), &claimant(1));
             let at = table.find(7);
             table.entries[at].0 ^= 1 << bit;
             table.get(7);
