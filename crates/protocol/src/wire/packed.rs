@@ -4,7 +4,7 @@
 //! by hand and unpacked in the place where they will be used. The derived encoding, which the rest
 //! keep, checks for room at every field and moves a message once for each enum that it is inside.
 //!
-//! Outside a [`Batch`], numbers have fixed widths. A message is read once, so shorter ones would cost more than they save.
+//! Outside a [`Batch`] or a [`Slice`], numbers have fixed widths. A message is read once, so shorter ones would cost more than they save.
 
 use borsh::BorshDeserialize;
 use meridian_model::packing::{Unpacker, put_content, put_sized};
@@ -143,7 +143,7 @@ fn put_answer(
         }
         Answer::Slice(rows) => {
             put!(out, SLICE_ROWS, group, after.as_nanos(), call);
-            SliceRow::put_all(rows, out);
+            SliceRow::put_all(rows, after, out);
         }
         _ => return false,
     }
@@ -207,7 +207,9 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
             *place = ask((take!(input, u64), take!(input, i64)), Query::Slice(Slice::take(input)?))
         }
         CONFIRMED => *place = answer(take!(input, u64), Answer::Outcome(Outcome::confirmed(time))),
-        SLICE_ROWS => *place = answer(take!(input, u64), Answer::Slice(SliceRow::take_all(input)?)),
+        SLICE_ROWS => {
+            *place = answer(take!(input, u64), Answer::Slice(SliceRow::take_all(input, time)?))
+        }
         _ => return None,
     }
     Some(())

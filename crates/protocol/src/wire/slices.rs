@@ -1,7 +1,8 @@
 //! What a batch of small reads asks of one group, and the answers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::packing::Unpacker;
+use meridian_model::columns::Column;
+use meridian_model::packing::{Unpacker, put_unsigned};
 use meridian_model::{Few, WalletId};
 use meridian_time::Timestamp;
 
@@ -46,64 +47,60 @@ impl Slice {
 
     pub(super) fn put(&self, out: &mut Vec<u8>) {
         encode(&self.how, out);
-        put_column(out, &self.wallets, |it| it.to_le_bytes());
-        put_column(out, &self.places, |it| it.to_le_bytes());
+        put_unsigned(out, self.wallets.len() as u64);
+        <Column>::put(out, &self.wallets, |&it| it);
+        <Column>::put(out, &self.places, |&it| it.into());
     }
 
     pub(super) fn take(input: &mut Unpacker) -> Option<Self> {
+        let how = ReadMode::deserialize(&mut input.0).ok()?;
+        let (count, bytes, [wallets, places]) = take_columns(input)?;
         Some(Self {
-            how: ReadMode::deserialize(&mut input.0).ok()?,
-            wallets: take_column(input, |&it| WalletId::from_le_bytes(it))?,
-            places: take_column(input, |&it| u16::from_le_bytes(it))?,
+            how,
+            wallets: collect(count, |row| wallets.get(bytes, row)),
+            places: collect(count, |row| places.get(bytes, row) as u16),
         })
     }
 }
 
 impl SliceRow {
-    pub(super) fn put_all(rows: &[Self], out: &mut Vec<u8>) {
-        put_column(out, rows, |it| {
-            let mut bytes = [0; 26];
-            let words = [it.balance, it.from.as_nanos(), it.until.as_nanos()].map(i64::to_le_bytes);
-            bytes[..24].copy_from_slice(words.as_flattened());
-            bytes[24..].copy_from_slice(&it.place.to_le_bytes());
-            bytes
-        });
+    /// `at` is the answer's timestamp. Nearly all rows have the same two distances from it, which then take no room.
+    pub(super) fn put_all(rows: &[Self], at: Timestamp, out: &mut Vec<u8>) {
+        let distance = |time: Timestamp| time.as_nanos().wrapping_sub(at.as_nanos()) as u64;
+        put_unsigned(out, rows.len() as u64);
+        <Column>::put(out, rows, |it| it.place.into());
+        <Column>::put(out, rows, |it| it.balance as u64);
+        <Column>::put(out, rows, |it| distance(it.from));
+        <Column>::put(out, rows, |it| distance(it.until));
     }
 
-    pub(super) fn take_all(input: &mut Unpacker) -> Option<Few<Self>> {
-        take_column(input, |bytes: &[u8; 26]| {
-            let word = |at: usize| i64::from_le_bytes(bytes.as_chunks().0[at]);
-            let (from, until) = (Timestamp::from_nanos(word(1)), Timestamp::from_nanos(word(2)));
-            Self {
-                place: u16::from_le_bytes([bytes[24], bytes[25]]),
-                balance: word(0),
-                from,
-                until,
-            }
-        })
+    pub(super) fn take_all(input: &mut Unpacker, at: Timestamp) -> Option<Few<Self>> {
+        let (count, bytes, [places, balances, from, until]) = take_columns(input)?;
+        let time = |distance| Timestamp::from_nanos(at.as_nanos().wrapping_add_unsigned(distance));
+        Some(collect(count, |row| Self {
+            place: places.get(bytes, row) as u16,
+            balance: balances.get(bytes, row) as i64,
+            from: time(from.get(bytes, row)),
+            until: time(until.get(bytes, row)),
+        }))
     }
 }
 
+/// Returns the count of rows, and the bytes that the columns lie in.
 #[inline(always)]
-pub(super) fn put_column<T, const N: usize>(
-    out: &mut Vec<u8>,
-    column: &[T],
-    bytes: impl Fn(&T) -> [u8; N],
-) {
-    let count =
-        u16::try_from(column.len()).expect("every list that is encoded has a checked length");
-    out.extend_from_slice(&count.to_le_bytes());
-    let start = out.len();
-    out.resize(start + N * column.len(), 0);
-    out[start..].as_chunks_mut().0.iter_mut().zip(column).for_each(|(to, it)| *to = bytes(it));
+fn take_columns<'a, const N: usize>(
+    input: &mut Unpacker<'a>,
+) -> Option<(usize, &'a [u8], [Column; N])> {
+    let count = Some(input.small()? as usize).filter(|&it| it <= Slice::PLACES_MAX)?;
+    let (bytes, mut columns) = (input.0, [Column::default(); N]);
+    for column in &mut columns {
+        *column = Column::take(bytes, input, count)?;
+    }
+    Some((count, bytes, columns))
 }
 
 #[inline(always)]
-pub(super) fn take_column<T: Copy, const N: usize>(
-    input: &mut Unpacker,
-    item: impl Fn(&[u8; N]) -> T,
-) -> Option<Few<T>> {
-    let count = usize::from(u16::from_le_bytes(input.array()?));
-    let items = input.bytes(N * count)?.as_chunks().0.iter().map(item);
-    Some(if count > 3 { Vec::from_iter(items).into() } else { items.collect() })
+fn collect<T: Copy>(count: usize, row: impl Fn(usize) -> T) -> Few<T> {
+    let rows = (0..count).map(row);
+    if count > 3 { Vec::from_iter(rows).into() } else { rows.collect() }
 }
