@@ -29,6 +29,7 @@ const RARE_PATHS: &[&str] = &[
     "fault: token revoked",
     "fault: token expired",
     "streams ended with their token",
+    "short_rows",
     "client: denied",
     "client: refused",
     "client: unknown",

@@ -138,3 +138,47 @@ fn a_late_hasty_copy_of_a_rejected_request_moves_no_money() -> Result<(), Violat
     world.judge()?;
     Ok(())
 }
+
+/// The front leads the payer's group, so only the payee's leader can be the second clock. One that is far ahead does not count.
+#[test]
+fn a_hasty_decline_takes_its_second_clock_from_the_check_of_its_wallets() -> Result<(), Violation> {
+    for (front_off, other_off, returned) in [(0, 0, 0), (-20, 0, 0), (0, 60, 1)] {
+        let mut world = World::new(Shape::default(), 1, Options::default());
+        world.unpack_at_random(0);
+        world.run_for(Span::from_secs(5))?;
+        let Topology { sharding, placement, .. } = world.topology().clone();
+        let (front, other) =
+            (Endpoint { node: placement[0].wanted[0], lane: 0 }, placement[1].wanted[0]);
+        let [payer, payee] =
+            [0, 1].map(|group| (0..).find(|&it| sharding.group_of(it) == group).unwrap());
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 6, overdraft_limit: 0 };
+        for wallet in [payer, payee] {
+            world.ask(front, Request::Open { terms, wallets: vec![wallet] });
+        }
+        world.run_for(Span::from_secs(1))?;
+        // A front is hasty only if it has lately heard the time from another machine.
+        world.ask(front, Request::Now);
+        world.run_for(Span::from_millis(5 - front_off))?;
+
+        for (node, by) in [(front.node, front_off), (other, other_off)] {
+            let (by, length) = (Span::from_millis(by), Span::from_millis(100));
+            if by != Span::ZERO {
+                world.inject(Fault::Delusion { node, by, length });
+            }
+        }
+        let legs = [Leg { wallet: payer, change: -7 }, Leg { wallet: payee, change: 7 }];
+        let transfer = Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap();
+        let (began, call) = (world.now(), world.ask(front, Request::Transfer(transfer)).unwrap());
+        world.run_for(Span::from_secs(20))?;
+        let Some((ended, Reply::Transfer(outcome))) = world.calls()[call].end.clone() else {
+            panic!("{:?}", world.calls()[call].end);
+        };
+        assert_eq!(outcome.verdict, Verdict::Declined { wallet: payer });
+        assert!((began..ended).contains(&outcome.timestamp), "{front_off} {other_off}");
+        let counts =
+            ["hasty", "hasty_returned"].map(|it| world.coverage().get(it).copied().unwrap_or(0));
+        assert_eq!(counts, [1, returned], "{front_off} {other_off}");
+        world.judge()?;
+    }
+    Ok(())
+}

@@ -85,6 +85,7 @@ fn the_same_traces_end_alike_in_sections_and_unpacked() -> Ending {
         let committed = [&in_sections, &mixed, &unpacked].map(|it| it.count("section_commits"));
         assert!(committed[0] > (WAVES * WAVE / 2) as u64, "{committed:?}");
         assert!(committed[0] > committed[1] && committed[1] > 0 && committed[2] == 0);
+        assert!(in_sections.count("short_rows") > 20 && unpacked.count("short_rows") == 0);
     }
     Ok(())
 }
@@ -121,5 +122,39 @@ fn a_debit_rides_on_a_credit_that_stays_in_its_section() -> Ending {
     assert_eq!([credit, debit].map(|it| story.verdict(it)), [Verdict::Confirmed; 2]);
     assert_eq!((story.count("rides"), story.count("section_commits")), (1, 1));
     assert_eq!(story.balances(&[alice, bob, carol]), [90, 2, 8]);
+    Ok(())
+}
+
+#[test]
+fn short_rows_share_their_checks_and_wait_for_no_group_that_they_do_not_touch() -> Ending {
+    let mut story = story_with(0, 1)?;
+    let ([alice], [bob], [carol]) = (story.open(0, [100]), story.open(1, [0]), story.open(2, [0]));
+    assert!(story.pays(&[(alice, -1), (bob, 1)]) && story.pays(&[(alice, -1), (carol, 1)]));
+    story.wait(SECOND)?;
+    story.delay(story.nodes(2)[0], story.nodes(0)[0], MOMENT * 20);
+    let calls = [bob, carol, bob, bob].map(|payee| story.send(&[(alice, -500), (payee, 500)]));
+    for call in [calls[0], calls[2], calls[3]] {
+        assert_eq!(story.verdict(call), Verdict::Declined { wallet: alice });
+    }
+    assert!(story.world.calls()[calls[1]].end.is_none(), "its check is still held up");
+    assert!(story.count("short_rows") == 4 && story.count("vettings") < 4);
+    assert_eq!(story.verdict(calls[1]), Verdict::Declined { wallet: alice });
+    story.wait(SECOND * 5)?;
+    story.world.judge()
+}
+
+#[test]
+fn a_short_row_whose_money_comes_while_it_waits_is_paid() -> Ending {
+    let mut story = story_with(0, 1)?;
+    let ([alice, dave], [bob]) = (story.open(0, [0, 100]), story.open(1, [0]));
+    assert!(story.pays(&[(dave, -1), (bob, 1)]));
+    story.wait(SECOND)?;
+    story.delay(story.nodes(1)[0], story.nodes(0)[0], MOMENT * 4);
+    let debit = story.send(&[(alice, -8), (bob, 8)]);
+    story.wait(MOMENT)?;
+    let credit = story.send(&[(dave, -10), (alice, 10)]);
+    assert_eq!([credit, debit].map(|it| story.verdict(it)), [Verdict::Confirmed; 2]);
+    assert_eq!((story.count("short_rows"), story.count("hopes_met")), (1, 1));
+    assert_eq!(story.balances(&[alice, bob, dave]), [2, 9, 89]);
     Ok(())
 }
