@@ -34,8 +34,8 @@ pub use lost::LostRecord;
 pub use operation::*;
 pub use plan::*;
 pub use prefetch::{
-    fill_vacant, prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_together,
-    prefetch_whole,
+    fetch_all, fetch_each, fill_vacant, prefetch, prefetch_all, prefetch_beyond, prefetch_end,
+    prefetch_together, prefetch_whole,
 };
 pub use quorums::Quorums;
 pub use replies::{Replies, UsualReply};

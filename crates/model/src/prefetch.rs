@@ -56,6 +56,60 @@ pub fn prefetch<T>(value: &T) {
     gather(value, 0);
 }
 
+/// Brings the first line of each value into the cache, and waits for them side by side.
+///
+/// A processor drops prefetches once about 24 are under way, and each of those rows then costs a whole miss. It
+/// never drops a load. The addresses are worked out first, so that the loads lie close enough together to overlap.
+#[inline(always)]
+pub fn fetch_each<'a, T: 'a>(values: impl Iterator<Item = &'a T>) {
+    const { assert!(size_of::<T>() > 0) };
+    let load_all = |addresses: &[*const u8]| {
+        addresses.iter().for_each(|&it| fetch(it));
+        // SAFETY: each is the first byte of a value that is borrowed for longer than this call.
+        addresses.iter().for_each(|&it| unsafe { load(it) });
+    };
+    let (mut addresses, mut count) = ([std::ptr::null(); 64], 0);
+    for value in values {
+        addresses[count % addresses.len()] = std::ptr::from_ref(value).cast();
+        count += 1;
+        if count % addresses.len() == 0 {
+            load_all(&addresses);
+        }
+    }
+    load_all(&addresses[..count % addresses.len()]);
+}
+
+/// The same for every line of a list.
+#[inline]
+pub fn fetch_all<T>(list: &[T]) {
+    let (first, bytes) = (list.as_ptr().cast::<u8>(), size_of_val(list));
+    for offset in (0..bytes).step_by(64).chain(bytes.checked_sub(1)) {
+        // SAFETY: the byte is in the list.
+        unsafe { load(first.add(offset)) };
+    }
+}
+
+/// # Safety
+/// The byte must be readable. Its value is not used, so it may be padding.
+#[inline(always)]
+unsafe fn load(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: the caller's.
+    unsafe {
+        std::arch::asm!(
+            "movzx {0:e}, byte ptr [{1}]",
+            lateout(reg) _,
+            in(reg) address,
+            options(nostack, readonly, preserves_flags),
+        );
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    // SAFETY: the caller's.
+    unsafe {
+        address.cast::<std::mem::MaybeUninit<u8>>().read_volatile();
+    }
+}
+
 /// For a value of several cache lines.
 #[inline]
 pub fn prefetch_whole<T>(value: &T) {
