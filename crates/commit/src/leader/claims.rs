@@ -108,7 +108,6 @@ impl<B: Book> Leader<'_, B> {
     /// Returns false if the ledger has a flaw, and then nobody may be told.
     pub(super) fn post_rows(&mut self, stamp: Timestamp, bunch: &mut Bunch) -> bool {
         let Leadership { escrow, reads, batch, .. } = &mut *self.leadership;
-        bunch.claims.iter().for_each(|it| escrow.prefetch(it.0.slot, 0));
         self.ledger.post_all(&bunch.commits);
         batch.commits(&bunch.commits);
         if reads.blocked.len() > 0 {
@@ -127,9 +126,7 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn find_all(&self, Lookups { wallets, found }: &mut Lookups) {
         self.ledger.book.find_all(wallets, found);
         wallets.clear();
-        for step in 0..2 {
-            found.iter().flatten().for_each(|it| self.leadership.escrow.prefetch(it.0, step));
-        }
+        self.leadership.escrow.fetch(found.iter().flatten().map(|it| it.0));
     }
 
     /// The posting, if its wallet was open when it was `requested`, holds the currency, and can take it with ease

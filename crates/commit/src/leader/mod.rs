@@ -288,7 +288,7 @@ impl Leadership {
 
     #[inline]
     pub fn prefetch_claims(&self, slot: Slot) {
-        self.escrow.prefetch(slot, 0);
+        self.escrow.prefetch(slot);
     }
 
     #[inline]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use meridian_model::feed::BACKDATED_MAX;
 use meridian_model::packing::Unpacker;
 use meridian_model::section::SectionBuilder;
-use meridian_model::{Currency, Endpoint, GroupId, Identity, Leg, prefetch_all, prefetch_end};
+use meridian_model::{Currency, Endpoint, GroupId, Identity, Leg, fetch_all, prefetch_end};
 use meridian_protocol::ports::Book;
 use meridian_protocol::sizes::SECTION_LEGS_MAX;
 use meridian_protocol::wire::{
@@ -105,7 +105,7 @@ impl<B: Book> Leader<'_, B> {
         self.send_batches();
         let mut offers = Vec::with_capacity(batches.len());
         for (front, batch) in &batches {
-            prefetch_all(batch.rows.bytes());
+            fetch_all(batch.rows.bytes());
             match self.second_clock_of(*front, batch) {
                 Some(clock) => offers.push((*front, batch, clock)),
                 None => self.lane.ask_all_singly(*front, self.ledger.group, batch),

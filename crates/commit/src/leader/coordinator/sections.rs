@@ -12,7 +12,7 @@ use std::ops::Range;
 use meridian_links::Sent;
 use meridian_model::packing::Unpacker;
 use meridian_model::section::{SECTION_ROWS_MAX, Section};
-use meridian_model::{Endpoint, GroupId, prefetch_all, prefetch_whole};
+use meridian_model::{Endpoint, GroupId, fetch_all, fetch_each, prefetch_all, prefetch_whole};
 use meridian_protocol::ports::{Book, Serial};
 use meridian_protocol::wire::{
     Batch, CallId, Confirmation, LedgerMessage, Message, Stamped, StampedHead,
@@ -236,12 +236,12 @@ impl OwnSection {
     /// Counts the first of these votes for as long as they are for rows that are here. Returns how many those were.
     #[inline(always)]
     fn count(&mut self, from: GroupId, votes: &[Stamped]) -> usize {
-        let Lists { states, shares, claims, parties } = &self.lists;
+        let Lists { states, shares, parties, .. } = &self.lists;
         let rows = votes.iter().map(|it| it.sequence.wrapping_sub(self.sequence) as usize);
-        rows.map_while(|row| states.get(row)).for_each(prefetch_whole);
-        prefetch_all(shares);
-        prefetch_all(claims);
         prefetch_all(parties);
+        shares.first().inspect(|it| prefetch_whole(*it));
+        fetch_each(rows.map_while(|row| Some(&states.get(row)?.timestamp)));
+        fetch_all(shares);
         let party = self.lists.parties.iter().position(|it| it.group == from);
         for (count, vote) in votes.iter().enumerate() {
             let row = vote.sequence.wrapping_sub(self.sequence) as usize;
@@ -366,14 +366,13 @@ impl<B: Book> Leader<'_, B> {
         let (section, mut unpacked) = (&mut sections.open[at], vec![]);
         let mut is_intact = section.xor() == 0;
         let Lists { states, shares, claims, .. } = &section.lists;
-        section.ready.for_each(|row| prefetch_whole(&states[row]));
-        prefetch_all(shares);
-        prefetch_all(claims);
         transfers.packed.prefetch_rows(section.sequence..section.sequence + states.len() as u64);
+        fetch_all(claims);
+        fetch_all(shares);
         std::mem::take(&mut section.ready).for_each(|row| {
             let state = &section.lists.states[row];
             if state.is_here {
-                is_intact &= state.votes_missing == 0 && state.is_intact(&section.lists.shares);
+                is_intact &= state.votes_missing == 0 && state.is_intact(shares);
                 let times = (section.head.stamp_of(row), state.timestamp);
                 bunch.push(section.first + row as u64, times, state.claims(claims));
             } else {

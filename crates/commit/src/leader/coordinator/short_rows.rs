@@ -268,10 +268,7 @@ impl<B: Book> Leader<'_, B> {
             return;
         }
         let (escrow, book) = (&self.leadership.escrow, &self.ledger.book);
-        all.lots
-            .iter()
-            .flat_map(|it| &it.rows)
-            .for_each(|it| escrow.prefetch(it.row.debit.slot, 0));
+        escrow.fetch(all.lots.iter().flat_map(|it| &it.rows).map(|it| it.row.debit.slot));
         let met = all.take_if(|_, &Waiting { row: ShortRow { debit, .. }, .. }| {
             escrow.has_claims(debit.slot) && !escrow.is_short(book, debit, self.leadership.floor)
         });

@@ -46,6 +46,8 @@ use table::{ClaimTable, Claims};
 const CHAIN_MAX: u32 = 20;
 /// A strong read looks at so many of a wallet's claims, and takes any older one for another group's.
 const CLAIMS_SEARCHED: usize = 16;
+/// A listed claim is fetched so many releases before its own.
+const RELEASES_AHEAD: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Waiter {
@@ -188,13 +190,16 @@ impl Escrow {
         shrink_after_burst(&mut self.draws, needed);
     }
 
-    /// It takes two cache misses, one after the other. So a batch is hinted whole with `step` 0, and then again with 1.
+    #[inline]
+    pub fn prefetch(&self, slot: Slot) {
+        self.wallets.prefetch_entry(slot);
+    }
+
+    /// Brings what a ruling or a read needs of these wallets into the cache.
     #[inline(always)]
-    pub fn prefetch(&self, slot: Slot, step: u8) {
-        match step {
-            0 => self.wallets.prefetch_entry(slot),
-            _ => self.wallets.prefetch_claims(slot),
-        }
+    pub fn fetch(&self, slots: impl Iterator<Item = Slot> + Clone) {
+        self.wallets.fetch_entries(slots.clone());
+        slots.for_each(|it| self.wallets.prefetch_claims(it));
     }
 
     /// Whether anything that was read has failed its [parity](crate::parity).
@@ -445,24 +450,31 @@ impl Escrow {
         }
     }
 
-    /// The same for rows of sections, which ride on nothing. It empties the list, whose wallets should have had
-    /// the first step of [`Self::prefetch`].
+    /// The same for rows of sections, which ride on nothing. It empties the list.
     #[inline]
     pub fn release_all(&mut self, claims: &mut Vec<Committed>) {
         self.releases += 1;
-        claims.retain(|&(Claimed { slot, hint }, ..)| {
-            let is_done = self.wallets.remove_lone(slot, hint);
-            if !is_done {
+        self.wallets.fetch_entries(claims.iter().map(|it| it.0.slot));
+        let mut left = 0;
+        for at in 0..claims.len() {
+            let claim @ (Claimed { slot, hint }, ..) = claims[at];
+            if !self.wallets.remove_lone(slot, hint) {
                 self.wallets.prefetch_claims(slot);
+                (claims[left], left) = (claim, left + 1);
             }
-            !is_done
-        });
-        claims.iter().for_each(|(it, ..)| self.wallets.prefetch_claim(it.slot, it.hint));
-        for (Claimed { slot, hint }, stamp, timestamp) in claims.drain(..) {
+        }
+        claims.truncate(left);
+        for (at, &(Claimed { slot, hint }, stamp, timestamp)) in claims.iter().enumerate() {
+            let soon =
+                if at == 0 { 0 } else { at + RELEASES_AHEAD }..left.min(at + RELEASES_AHEAD + 1);
+            for (it, ..) in claims.get(soon).unwrap_or_default() {
+                self.wallets.prefetch_claim(it.slot, it.hint);
+            }
             if !self.wallets.remove_plain(slot, stamp, Place(hint)) {
                 self.release_contended(slot, stamp, Place(hint), Some(timestamp));
             }
         }
+        claims.clear();
     }
 
     #[inline(never)]

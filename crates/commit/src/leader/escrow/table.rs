@@ -10,7 +10,7 @@
 use std::cell::Cell;
 use std::hash::BuildHasher;
 
-use meridian_model::{prefetch_beyond, prefetch_whole};
+use meridian_model::{fetch_each, prefetch_beyond, prefetch_whole};
 use meridian_money::ActionKind;
 use meridian_protocol::ports::Slot;
 use meridian_time::Timestamp;
@@ -135,9 +135,12 @@ impl ClaimTable {
 
     #[inline(always)]
     pub fn prefetch_entry(&self, slot: Slot) {
-        let home = &self.entries[self.home(slot)];
-        prefetch_beyond(home, 0);
-        prefetch_beyond(home, 2 * size_of::<Entry>());
+        prefetch_beyond(&self.entries[self.home(slot)], 0);
+    }
+
+    #[inline(always)]
+    pub fn fetch_entries(&self, slots: impl Iterator<Item = Slot>) {
+        fetch_each(slots.map(|it| &self.entries[self.home(it)]));
     }
 
     /// Once its entry has been fetched.

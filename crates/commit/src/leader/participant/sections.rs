@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use meridian_links::Sent;
 use meridian_model::section::{SECTION_ROWS_MAX, SectionBuilder};
-use meridian_model::{Endpoint, prefetch_all};
+use meridian_model::{Endpoint, fetch_all, prefetch_whole};
 use meridian_protocol::ports::{Book, Serial};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
@@ -307,8 +307,9 @@ impl<B: Book> Leader<'_, B> {
         if (head.from, head.term) != (section.head.owner, section.head.term) {
             return 0;
         }
-        prefetch_all(&section.states);
-        prefetch_all(&section.claims);
+        section.claims.first().inspect(|it| prefetch_whole(*it));
+        fetch_all(&section.states);
+        fetch_all(&section.claims);
         let mut take = |&Stamped { sequence, position, at }: &Stamped| {
             let row = position.wrapping_sub(section.first) as usize;
             let state = section

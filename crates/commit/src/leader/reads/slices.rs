@@ -232,11 +232,8 @@ impl<B: Book> Leader<'_, B> {
         let may_wait = slice.looks < LOOKS_MAX && !self.lane.turn.unpacks_at_random();
         let mut pending = std::mem::take(&mut slice.pending);
         let count = pending.len();
-        for it in &pending {
-            self.leadership.escrow.prefetch(it.slot, 0);
-            self.ledger.book.prefetch(it.slot);
-        }
-        pending.iter().for_each(|it| self.leadership.escrow.prefetch(it.slot, 1));
+        self.leadership.escrow.fetch(pending.iter().map(|it| it.slot));
+        pending.iter().for_each(|it| self.ledger.book.prefetch(it.slot));
         pending.retain_mut(|it| {
             match self.try_wallet(it) {
                 Ok(row) => {
