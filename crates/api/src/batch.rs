@@ -94,7 +94,7 @@ impl pb::Batch {
 
     /// `left` is the time until its deadline, if it has one.
     pub fn push_transfer(&mut self, tag: u64, transfer: &Transfer, left: Option<Span>) {
-        if let operation @ Some(_) = pb::Operation::of(transfer) {
+        if let operation @ Some(_) = pb::Operation::unless_in_columns(transfer) {
             let millis_left = left.map_or(0, millis);
             return self.operations.push(pb::BatchedOperation { tag, operation, millis_left });
         }
@@ -110,8 +110,8 @@ impl pb::Batch {
         if let Some(currency) = transfer.currency {
             put_sparse(&mut columns.currencies, index, currency.to_string());
         }
-        if !transfer.reference.is_empty() {
-            put_sparse(&mut columns.references, index, transfer.reference.to_string());
+        if !transfer.memo.bytes().is_empty() {
+            put_sparse(&mut columns.references, index, transfer.memo.reference().into());
         }
         if let Some(left) = left {
             put_sparse(&mut columns.millis_left, index, millis(left));
@@ -259,7 +259,9 @@ impl pb::TransferColumns {
             let currency = self.currencies.get(index).map_or(Ok(None), |it| optional_currency(it));
             if let (Some(room), Ok(currency)) = (room.get_mut(..wallets.len()), currency) {
                 room.iter_mut().zip(legs.clone()).for_each(|(place, leg)| *place = leg);
-                if let Ok(transfer) = PlainTransfer::new(id, owner, room, currency, reference) {
+                if let Ok(transfer) =
+                    PlainTransfer::new(id, owner, room, currency, reference.into())
+                {
                     items.small(tag, SmallRequest::Transfer(transfer), conditions);
                     continue;
                 }

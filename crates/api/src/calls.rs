@@ -6,6 +6,7 @@ use meridian_model::{
 };
 use meridian_time::{Interval, Span, Timestamp};
 
+use crate::labels::{fields_of, memo_of};
 use crate::pb::lookup_reply::State;
 use crate::pb::read_at::Kind;
 use crate::{BadRequest, Malformed, OPEN_WALLETS_PER_CALL_MAX, pb, recorded};
@@ -48,12 +49,15 @@ pub(crate) fn optional_currency(code: &str) -> Result<Option<Currency>, Invalid>
 impl From<&Transfer> for pb::Transfer {
     fn from(transfer: &Transfer) -> Self {
         let leg = |leg: &Leg| pb::Leg { wallet: leg.wallet, change: leg.change };
+        let (reference, keys, metadata) = fields_of(&transfer.memo);
         Self {
             id: Some(transfer.identity.id.into()),
             owner: Some(transfer.identity.owner),
             legs: transfer.legs.iter().map(leg).collect(),
             currency: transfer.currency.map(|code| code.to_string()).unwrap_or_default(),
-            reference: transfer.reference.to_string(),
+            reference,
+            keys,
+            metadata,
             seen: 0,
         }
     }
@@ -64,7 +68,8 @@ impl TryFrom<pb::Transfer> for Transfer {
     fn try_from(wire: pb::Transfer) -> Result<Self, BadRequest> {
         let legs = wire.legs.iter().map(|leg| Leg { wallet: leg.wallet, change: leg.change });
         let (id, currency) = (required_id(wire.id)?, optional_currency(&wire.currency)?);
-        Ok(Transfer::new(id, wire.owner, legs.collect(), currency, wire.reference.into())?)
+        let memo = memo_of(wire.reference, &wire.keys, &wire.metadata)?;
+        Ok(Transfer::new(id, wire.owner, legs.collect(), currency, memo)?)
     }
 }
 
@@ -236,12 +241,19 @@ impl pb::OpenWalletsRequest {
         self.wallets.len() as u128 + lengths.map(|less_one| u128::from(less_one) + 1).sum::<u128>()
     }
 
+    pub fn terms(&self) -> Result<Terms, Invalid> {
+        let &Self { opening_balance, overdraft_limit, .. } = self;
+        let terms = Terms { currency: self.currency.parse()?, opening_balance, overdraft_limit };
+        terms.check().map(|()| terms)
+    }
+
     /// The checked terms, and every wallet named: sorted, once each, and not too many.
     pub fn into_wallets(self) -> Result<(Terms, Vec<WalletId>), BadRequest> {
-        let count = self.count();
-        let Self { currency, opening_balance, overdraft_limit, ranges, mut wallets, .. } = self;
-        let terms = Terms { currency: currency.parse()?, opening_balance, overdraft_limit };
-        terms.check()?;
+        let (count, terms) = (self.count(), self.terms()?);
+        let Self { ranges, mut wallets, class, .. } = self;
+        if !class.is_empty() {
+            return Err(Malformed("only a wallet with a name has a class").into());
+        }
         if ranges.iter().any(|range| range.last < range.first) {
             return Err(Malformed("a range ends before it starts").into());
         }

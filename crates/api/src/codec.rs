@@ -8,14 +8,17 @@
 use std::any::{Any, TypeId};
 use std::marker::PhantomData;
 
-use meridian_model::{Invalid, LEGS_MAX};
+use meridian_model::{Invalid, KEYS_MAX, LEGS_MAX, METADATA_MAX, NAMES_MAX};
 use prost::Message;
 use prost::bytes::Buf;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use tonic::Status;
 use tonic::codec::{DecodeBuf, Decoder, EncodeBuf, Encoder};
 
-use crate::{BATCH_OPERATION_LEGS_MAX, BATCH_OPERATIONS_MAX, Malformed, columns, pb, status_of};
+use crate::{
+    BATCH_LABELS_MAX, BATCH_OPERATION_LEGS_MAX, BATCH_OPERATIONS_MAX, Malformed, columns, pb,
+    status_of,
+};
 
 /// The numbers of the fields `Transfer.legs` and `Batch.transfers`, and of the latter's two
 /// columns of strings.
@@ -27,6 +30,10 @@ const OPERATIONS: u32 = 5;
 const OPERATION: u32 = 2;
 const KINDS_WITH_LEGS: [u32; 3] = [3, 4, 5];
 const OPERATION_LEGS: u32 = 1;
+/// The keys and the metadata of a transfer or an operation, and the names to open and to resolve.
+const LABELS: [u32; 2] = [40, 41];
+const OPENED_NAMES: u32 = 40;
+const RESOLVED_NAMES: u32 = 1;
 /// A transfer in a batch has at least a tag, an id and a count of legs.
 const TRANSFER_BYTES_MIN: usize = 25;
 
@@ -87,21 +94,29 @@ impl<U: Message + Default + 'static> Decoder for Counting<U> {
 fn check<U: 'static>(message: &[u8]) -> Result<(), Status> {
     if TypeId::of::<U>() == TypeId::of::<pb::Transfer>() {
         check_legs(entries(message, &[LEGS]).count())?;
+        check_labels(message)?;
     } else if TypeId::of::<U>() == TypeId::of::<pb::Operation>() {
         check_legs(legs_of_operation(message))?;
+        check_labels(message)?;
+    } else if TypeId::of::<U>() == TypeId::of::<pb::OpenWalletsRequest>() {
+        check_names(entries(message, &[OPENED_NAMES]).count())?;
+    } else if TypeId::of::<U>() == TypeId::of::<pb::ResolveRequest>() {
+        check_names(entries(message, &[RESOLVED_NAMES]).count())?;
     } else if TypeId::of::<U>() == TypeId::of::<pb::Batch>() {
         let texts = entries(message, &[TRANSFERS]).flat_map(|it| entries(it, &TEXT_COLUMNS));
         if texts.count() > TEXT_COLUMNS.len() * (message.len() / TRANSFER_BYTES_MIN) {
             return Err(Malformed("the transfer columns differ in length").end_of_stream());
         }
         let operations = || entries(message, &[OPERATIONS]);
-        let legs = operations().flat_map(|it| entries(it, &[OPERATION])).map(legs_of_operation);
+        let bodies = || operations().flat_map(|it| entries(it, &[OPERATION]));
         if operations().count() > BATCH_OPERATIONS_MAX
-            || legs.sum::<usize>() > BATCH_OPERATION_LEGS_MAX
+            || bodies().map(legs_of_operation).sum::<usize>() > BATCH_OPERATION_LEGS_MAX
+            || bodies().flat_map(|it| entries(it, &LABELS)).count() > BATCH_LABELS_MAX
         {
-            return Err(
-                Malformed("a batch has too many operations, or legs of them").end_of_stream()
-            );
+            return Err(Malformed(
+                "a batch has too many operations, or legs, keys or metadata of them",
+            )
+            .end_of_stream());
         }
     }
     Ok(())
@@ -112,6 +127,15 @@ fn check_legs(count: usize) -> Result<(), Status> {
         return Err(status_of(Invalid::LegCount { count: count as u64 }));
     }
     Ok(())
+}
+
+fn check_labels(message: &[u8]) -> Result<(), Status> {
+    let fits = entries(message, &LABELS).count() <= KEYS_MAX + METADATA_MAX;
+    fits.then_some(()).ok_or_else(|| status_of(Invalid::Labels))
+}
+
+fn check_names(count: usize) -> Result<(), Status> {
+    (count <= NAMES_MAX).then_some(()).ok_or_else(|| status_of(Invalid::Oversized))
 }
 
 fn legs_of_operation(message: &[u8]) -> usize {

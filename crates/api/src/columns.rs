@@ -217,14 +217,9 @@ mod tests {
         for tag in 0..6 {
             let legs =
                 [(tag, -5), (scatter(tag + 1), 5)].map(|(wallet, change)| Leg { wallet, change });
-            let reference = "é".repeat(tag as usize % 3).into();
-            let transfer = Transfer::new(
-                scatter(tag).into(),
-                None,
-                legs.into_iter().collect(),
-                None,
-                reference,
-            );
+            let memo = "é".repeat(tag as usize % 3).into();
+            let transfer =
+                Transfer::new(scatter(tag).into(), None, legs.into_iter().collect(), None, memo);
             let left = Span::from_millis(9_i64.pow(tag as u32));
             batch.push_transfer(tag, &transfer.unwrap(), Some(left));
             batch.push_read(

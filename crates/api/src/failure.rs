@@ -225,9 +225,13 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
         Invalid::LegNotAllowed { wallet } => naming(Kind::LegNotAllowed, wallet),
         Invalid::LegsNeeded => plain(Kind::LegsNeeded),
         Invalid::Malformed { .. } => plain(Kind::Malformed),
-        Invalid::DiskFull | Invalid::OverLimit | Invalid::AlreadyOpened { .. } => {
-            plain(Kind::Unspecified)
-        }
+        Invalid::Labels => plain(Kind::Labels),
+        Invalid::Name => plain(Kind::Name),
+        Invalid::ReadDenied { wallet } => naming(Kind::ReadDenied, wallet),
+        Invalid::DiskFull
+        | Invalid::NameTaken { .. }
+        | Invalid::OverLimit
+        | Invalid::AlreadyOpened { .. } => plain(Kind::Unspecified),
         Invalid::LedgerFull { wallets_max } => {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
         }
@@ -288,6 +292,9 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
         Kind::LegsNeeded => Invalid::LegsNeeded,
         Kind::Malformed => Invalid::Malformed { why: "a field is missing, or out of its range" },
         Kind::LedgerFull => Invalid::LedgerFull { wallets_max: wire.count },
+        Kind::Labels => Invalid::Labels,
+        Kind::Name => Invalid::Name,
+        Kind::ReadDenied => Invalid::ReadDenied { wallet },
         Kind::Cursor => Invalid::Cursor,
         Kind::OtherPartition => Invalid::OtherPartition,
         Kind::HistoryLost if wire.may_be_sound => {

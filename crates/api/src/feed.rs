@@ -53,16 +53,13 @@ impl pb::FeedPart {
         let listed = |event: &Event| {
             let (kind, currency) = match &event.kind {
                 Kind::Decided { transfer, outcome, currency } => {
-                    let decided = pb::event::Decided {
-                        transfer: Some(transfer.into()),
-                        operation: pb::RecordedOperation::of(transfer),
-                        outcome: Some((*outcome).into()),
-                    };
+                    let decided = pb::event::Decided::new(transfer, *outcome);
                     (pb::event::Kind::Decided(decided), Some(*currency))
                 }
-                Kind::Opened { terms, wallets } => {
+                Kind::Opened { terms, wallets, names } => {
                     let opened = pb::event::Opened {
                         wallets: wallets.clone(),
+                        names: names.iter().cloned().map(Into::into).collect(),
                         opening_balance: terms.opening_balance,
                         overdraft_limit: terms.overdraft_limit,
                     };

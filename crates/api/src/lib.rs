@@ -13,6 +13,7 @@ mod details;
 mod failure;
 mod feed;
 mod health;
+mod labels;
 mod long;
 mod operations;
 mod spacing;
@@ -53,6 +54,7 @@ const MESSAGE_BYTES_FULL: usize = 256 << 10;
 /// The operations in one batch, and their legs. They decode to many times their size.
 pub const BATCH_OPERATIONS_MAX: usize = 4_096;
 const BATCH_OPERATION_LEGS_MAX: usize = 16_384;
+const BATCH_LABELS_MAX: usize = 65_536;
 
 /// The wallets that one `OpenWallets` call may name, which bounds its memory and its duration.
 pub const OPEN_WALLETS_PER_CALL_MAX: usize = 1 << 20;

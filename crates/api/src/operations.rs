@@ -8,6 +8,7 @@ use meridian_model::{
 use meridian_time::{Span, Timestamp};
 
 use crate::calls::{optional_currency, required_id};
+use crate::labels::{fields_of, label_bytes, memo_of};
 use crate::long::recorded_currency;
 use crate::pb::lost_record;
 use crate::pb::operation::{self as wire, amendment::Change};
@@ -171,14 +172,34 @@ impl pb::Operation {
     /// What its caller asked for. `None` for a plain transfer.
     pub fn of(transfer: &Transfer) -> Option<Self> {
         let Operation { kind, deadline, .. } = transfer.operation.as_deref()?;
-        Some(Self {
+        Some(Self::of_kind(transfer, kind, *deadline))
+    }
+
+    /// The same, or a plain transfer that has keys or metadata. The columns of a batch have no place for those.
+    #[inline]
+    pub(crate) fn unless_in_columns(transfer: &Transfer) -> Option<Self> {
+        if transfer.operation.is_some() || !transfer.memo.has_labels() {
+            return Self::of(transfer);
+        }
+        let currency = transfer.currency;
+        let asked = |&Leg { wallet, change }: &Leg| AskedLeg { wallet, change, currency };
+        let legs = transfer.legs.iter().map(asked).collect();
+        let kind = Kind::Transfer { legs, refunds: None, is_privileged: false };
+        Some(Self::of_kind(transfer, &kind, None))
+    }
+
+    fn of_kind(transfer: &Transfer, kind: &Kind, deadline: Option<Timestamp>) -> Self {
+        let (reference, keys, metadata) = fields_of(&transfer.memo);
+        Self {
             id: Some(transfer.identity.id.into()),
             owner: Some(transfer.identity.owner),
             kind: Some(kind.into()),
             valid_until: deadline.map(Timestamp::as_nanos),
-            reference: transfer.reference.to_string(),
+            reference,
+            keys,
+            metadata,
             seen: 0,
-        })
+        }
     }
 
     pub fn legs(&self) -> &[wire::Leg] {
@@ -193,7 +214,7 @@ impl pb::Operation {
     /// About the memory that its lists and texts take.
     pub(crate) fn bytes(&self) -> usize {
         let legs = self.legs().iter().map(|leg| size_of::<wire::Leg>() + leg.currency.len());
-        self.reference.len() + legs.sum::<usize>()
+        self.reference.len() + label_bytes(&self.keys, &self.metadata) + legs.sum::<usize>()
     }
 }
 
@@ -203,7 +224,8 @@ impl TryFrom<pb::Operation> for Transfer {
         let id = required_id(wire.id)?;
         let kind = wire.kind.ok_or(Malformed("an operation's kind is missing or unknown"))?;
         let (kind, deadline) = (kind.try_into()?, wire.valid_until.map(instant).transpose()?);
-        Ok(Transfer::of_kind(id, wire.owner, kind, deadline, wire.reference.into())?)
+        let memo = memo_of(wire.reference, &wire.keys, &wire.metadata)?;
+        Ok(Transfer::of_kind(id, wire.owner, kind, deadline, memo)?)
     }
 }
 

@@ -77,7 +77,7 @@ impl Record {
         };
         match self {
             Self::HalfApplied(half) => sum(&half.unrecorded).wrapping_sub(sum(&half.missing)),
-            Self::Event(Event { kind: Kind::Opened { terms, wallets }, .. }) => {
+            Self::Event(Event { kind: Kind::Opened { terms, wallets, .. }, .. }) => {
                 let wallets = wallets.iter().filter(|&&wallet| counts(wallet));
                 let balances = wallets.map(|&wallet| (wallet, terms.opening_balance));
                 Fingerprint::of_wallets(*terms, balances).posted

@@ -47,7 +47,7 @@ impl Unposted {
                 half.held.iter().for_each(|(wallet, it)| self.hold(it.expiry, *wallet, it.amount));
                 self.last_half_applied = Some(half);
             }
-            Record::Event(Event { kind: Kind::Opened { terms, wallets }, .. })
+            Record::Event(Event { kind: Kind::Opened { terms, wallets, .. }, .. })
                 if terms.overdraft_limit != 0 =>
             {
                 self.first_limits.extend(wallets.iter().map(|&it| (it, terms.overdraft_limit)));

@@ -103,7 +103,7 @@ async fn read_feed(client: &Client, words: &[&str]) -> Result<Vec<String>, Error
                 let kind = if outcome.verdict == Verdict::Confirmed { "commit" } else { "decline" };
                 format!("{kind} {currency} {}", { event.position.identity.id })
             }
-            feed::Kind::Opened { terms, wallets } => {
+            feed::Kind::Opened { terms, wallets, .. } => {
                 format!("open {} {}", terms.currency, wallets.len())
             }
             feed::Kind::Complete => "complete".into(),

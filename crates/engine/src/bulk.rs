@@ -204,7 +204,7 @@ impl BulkReads {
                 ledger.balances(wallets, at, how)
             }
             Read::Page(scan, at, limit) => ledger.scan(scan, at, limit),
-            Read::Decision(_) | Read::Draw { .. } | Read::Tallies(..) => {
+            Read::Decision(_) | Read::Draw { .. } | Read::Tallies(..) | Read::Names(..) => {
                 unreachable!("it was made above")
             }
         };

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use meridian_model::{Endpoint, GroupId};
+use meridian_model::{Endpoint, GroupId, NAMED_WALLETS};
 use meridian_protocol::ports::{Disk, Paged, PagingIn, Read};
 use meridian_protocol::wire::{Answer, LedgerMessage, Query, ReadMode, Slice};
 use meridian_protocol::{Caller, timing};
@@ -63,6 +63,10 @@ fn read_of(message: &LedgerMessage) -> Option<Read<'_>> {
             Query::Balances { wallets, how: ReadMode::States } => Read::States(wallets, *stamp),
             Query::Balances { wallets, .. } | Query::Slice(Slice { wallets, .. }) => {
                 Read::Balances(wallets, *stamp)
+            }
+            Query::OpenNamed { wallets, .. } => Read::Names(&[], wallets),
+            Query::Open { wallets, .. } if wallets.iter().any(|it| NAMED_WALLETS.contains(it)) => {
+                Read::Names(wallets, &[])
             }
             // A page is read later, as a bulk read.
             Query::Scan { .. } | Query::Open { .. } | Query::Newest(_) => return None,

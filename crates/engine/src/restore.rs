@@ -27,6 +27,8 @@ pub struct RestoredGroup<B> {
     opening: (Timestamp, Vec<(WalletId, Terms)>),
     /// The legs that the commit at this position never posted.
     missing: Option<(Position, Vec<Leg>)>,
+    /// Of those of them that have one.
+    names: Vec<meridian_model::NamedWallet>,
     content: Vec<u8>,
     checkpoints: u64,
     saving: Option<Arc<[u8]>>,
@@ -41,8 +43,8 @@ impl<B: Book> RestoredGroup<B> {
         let mut ledger = Ledger::new(group, topology.sharding, book, State::default());
         // It judges no payment.
         ledger.book.count_holds_apart(false);
-        let (opening, content) = Default::default();
-        Self { ledger, base, opening, missing: None, content, checkpoints: 0, saving: None }
+        let (opening, names, content) = Default::default();
+        Self { ledger, base, opening, names, missing: None, content, checkpoints: 0, saving: None }
     }
 
     fn is_ours(&self, wallet: WalletId) -> bool {
@@ -63,7 +65,9 @@ impl<B: Book> RestoredGroup<B> {
     pub fn apply(&mut self, Event { position, kind, .. }: Event) -> Result<(), Flaw> {
         self.open_below(position.timestamp)?;
         match kind {
-            Kind::Opened { terms, mut wallets } => {
+            Kind::Opened { terms, mut wallets, mut names } => {
+                names.retain(|it| self.is_ours(it.wallet));
+                self.names.append(&mut names);
                 wallets.retain(|&wallet| self.is_ours(wallet));
                 self.opening.0 = position.timestamp;
                 self.opening.1.extend(wallets.into_iter().map(|wallet| (wallet, terms)));
@@ -110,7 +114,8 @@ impl<B: Book> RestoredGroup<B> {
         if self.opening.1.is_empty() || self.opening.0 >= timestamp {
             return Ok(());
         }
-        self.ledger.restore_openings(self.opening.0, std::mem::take(&mut self.opening.1))
+        self.ledger.restore_openings(self.opening.0, std::mem::take(&mut self.opening.1))?;
+        self.ledger.add_names(self.opening.0, &std::mem::take(&mut self.names))
     }
 
     /// As an audit would give it. All events up to `at` have been applied.

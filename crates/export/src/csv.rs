@@ -9,7 +9,7 @@ use meridian_time::Timestamp;
 use crate::{Posted, Table, write_id};
 
 /// Without the byte order mark, Excel does not take the text for UTF-8.
-const HEADER: &str = "\u{feff}time,owner,id,id_number,kind,wallet,currency,change,original_owner,original_id,reference\r\n";
+const HEADER: &str = "\u{feff}time,owner,id,id_number,kind,wallet,currency,change,original_owner,original_id,reference,keys,metadata\r\n";
 /// A spreadsheet keeps 15 digits of a number.
 const EXACT_MAX: u64 = 999_999_999_999_999;
 /// Some spreadsheets take the full-width forms too.
@@ -68,7 +68,11 @@ impl<W: Write + Send> Table for Csv<W> {
             tail.push(b',');
         }
         tail.push(b',');
-        write_text(&posted.transfer.reference, tail);
+        write_text(posted.transfer.memo.reference(), tail);
+        for json in posted.labels() {
+            tail.push(b',');
+            write_text(json.as_deref().unwrap_or_default(), tail);
+        }
         tail.extend_from_slice(b"\r\n");
 
         for (leg, currency) in posted.legs() {

@@ -3,6 +3,8 @@
 mod csv;
 mod parquet;
 
+use std::collections::BTreeMap;
+
 use meridian_model::feed::{self, Event};
 use meridian_model::{Currency, Kind, Leg, Transfer, TransferId, Verdict};
 use meridian_time::Timestamp;
@@ -37,11 +39,29 @@ impl<'a> Posted<'a> {
         (outcome.verdict == Verdict::Confirmed).then_some(posted)
     }
 
+    /// Its keys as a list in JSON, and its metadata as an object, if it has any.
+    fn labels(&self) -> [Option<String>; 2] {
+        let memo = &self.transfer.memo;
+        if !memo.has_labels() {
+            return [None, None];
+        }
+        let (keys, metadata) = (Vec::from_iter(memo.keys()), BTreeMap::from_iter(memo.metadata()));
+        [
+            (!keys.is_empty()).then(|| json_text(&keys)),
+            (!metadata.is_empty()).then(|| json_text(&metadata)),
+        ]
+    }
+
     pub fn legs(&self) -> impl ExactSizeIterator<Item = (Leg, Currency)> {
         let steps = self.transfer.operation.as_ref().map_or(&[][..], |it| &it.plan.steps);
         let currency = move |place: usize| steps.get(place).map_or(self.currency, |it| it.currency);
         self.transfer.legs.iter().enumerate().map(move |(place, &leg)| (leg, currency(place)))
     }
+}
+
+/// A spreadsheet may begin a cell after a semicolon, so none is written as such. CSV then leaves the JSON as it is.
+fn json_text(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("text has a form in JSON").replace(';', r"\u003b")
 }
 
 /// Every reader takes this form for text, and none rounds it. The commands take it back.

@@ -26,6 +26,8 @@ const SCHEMA: &str = "message leg {
     optional int64 original_owner (INTEGER(64, false));
     optional binary original_id (STRING);
     optional binary reference (STRING);
+    optional binary keys (STRING);
+    optional binary metadata (STRING);
 }";
 /// They have few values. For the others, a dictionary costs more time than it saves room.
 const WITH_DICTIONARY: [&str; 3] = ["time", "ts", "kind"];
@@ -51,6 +53,8 @@ struct Group {
     original_owner: Numbers,
     original_id: Texts,
     reference: Texts,
+    keys: Texts,
+    metadata: Texts,
 }
 
 impl<W: Write + Send> Parquet<W> {
@@ -80,6 +84,8 @@ impl<W: Write + Send> Parquet<W> {
         rows.original_owner.write(&mut out)?;
         rows.original_id.write(&mut out)?;
         rows.reference.write(&mut out)?;
+        rows.keys.write(&mut out)?;
+        rows.metadata.write(&mut out)?;
         Ok(out.close().map(drop)?)
     }
 }
@@ -89,6 +95,8 @@ impl<W: Write + Send> Table for Parquet<W> {
         let (rows, transfer, nanos) =
             (&mut self.group, posted.transfer, posted.timestamp.as_nanos());
         let (identity, original) = (transfer.identity, transfer.original());
+        let reference = Some(transfer.memo.reference()).filter(|it| !it.is_empty());
+        let [keys, metadata] = posted.labels();
         for (leg, currency) in posted.legs() {
             // An unsigned column takes the same bits.
             rows.time.push(Some(nanos / 1_000));
@@ -103,7 +111,9 @@ impl<W: Write + Send> Table for Parquet<W> {
             rows.change.push(Some(leg.change));
             rows.original_owner.push(original.map(|it| it.owner as i64));
             rows.original_id.push(original.map(|it| it.id), write_id);
-            rows.reference.push(Some(&*transfer.reference).filter(|it| !it.is_empty()), write_text);
+            rows.reference.push(reference, write_text);
+            rows.keys.push(keys.as_deref(), write_text);
+            rows.metadata.push(metadata.as_deref(), write_text);
         }
         if rows.ts.values.len() >= GROUP_ROWS { self.write_group() } else { Ok(()) }
     }

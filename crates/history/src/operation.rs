@@ -107,6 +107,6 @@ impl TryFrom<&Operation> for Transfer {
             Kind::Amend { wallet, amendment } => model::Kind::Amend { wallet, amendment },
         };
         let Identity { owner, id } = operation.identity;
-        Self::of_kind(id, Some(owner), kind, operation.valid_until(), Box::default())
+        Self::of_kind(id, Some(owner), kind, operation.valid_until(), Default::default())
     }
 }

@@ -64,7 +64,7 @@ impl LineDetails {
             counterparty: counterparty(transfer, wallet),
             held_change: action.map_or(0, |it| it.held_change()),
             original: transfer.original(),
-            reference: transfer.reference.clone(),
+            reference: transfer.memo.reference().into(),
         }
     }
 

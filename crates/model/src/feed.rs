@@ -6,8 +6,8 @@ use meridian_time::{Span, Timestamp};
 use crate::limits::journal_rows;
 use crate::packing::{Unpacker, put_content, put_signed, put_sized, put_unsigned};
 use crate::{
-    Currency, GroupId, Identity, Invalid, Outcome, Position, Reason, Terms, Transfer, Verdict,
-    WalletId, scatter,
+    Currency, GroupId, Identity, Invalid, NamedWallet, Outcome, Position, Reason, Terms, Transfer,
+    Verdict, WalletId, scatter,
 };
 
 /// The most by which a decline's place in the feed is above its timestamp. Backups rely on it.
@@ -26,8 +26,8 @@ pub struct Event {
 pub enum Kind {
     /// An operation was confirmed or declined. `currency` is that of its owner's wallet.
     Decided { transfer: Transfer, outcome: Outcome, currency: Currency },
-    /// The wallets are of one group, in rising order.
-    Opened { terms: Terms, wallets: Vec<WalletId> },
+    /// The wallets are of one group, in rising order. `names` has those of them that have one.
+    Opened { terms: Terms, wallets: Vec<WalletId>, names: Vec<NamedWallet> },
     /// A watermark: nothing more comes at or below this timestamp.
     Complete,
 }
@@ -141,6 +141,7 @@ impl History {
 const DECIDED: u8 = 0;
 const OPENED: u8 = 1;
 const COMPLETE: u8 = 2;
+const OPENED_WITH_NAMES: u8 = 3;
 
 impl Event {
     /// Until the feed has merged it with other groups' events, it has no history.
@@ -149,8 +150,17 @@ impl Event {
     }
 
     pub fn opened(timestamp: Timestamp, terms: Terms, wallets: Vec<WalletId>) -> Self {
+        Self::opened_with_names(timestamp, terms, wallets, vec![])
+    }
+
+    pub fn opened_with_names(
+        timestamp: Timestamp,
+        terms: Terms,
+        wallets: Vec<WalletId>,
+        names: Vec<NamedWallet>,
+    ) -> Self {
         let identity = Identity { owner: wallets[0], id: 0 };
-        Self::new(Position { timestamp, identity }, Kind::Opened { terms, wallets })
+        Self::new(Position { timestamp, identity }, Kind::Opened { terms, wallets, names })
     }
 
     /// The timestamp that its caller was told.
@@ -165,8 +175,8 @@ impl Event {
     /// How many rows of a page it counts as.
     pub fn rows(&self) -> usize {
         match &self.kind {
-            Kind::Decided { transfer, .. } => journal_rows(transfer.legs.len()),
-            Kind::Opened { wallets, .. } => journal_rows(wallets.len() / 2),
+            Kind::Decided { transfer, .. } => transfer.rows(),
+            Kind::Opened { wallets, names, .. } => journal_rows(wallets.len() / 2) + names.len(),
             Kind::Complete => 1,
         }
     }
@@ -187,8 +197,11 @@ impl Event {
                 }
                 put_sized(out, |out| put_content(out, transfer));
             }
-            Kind::Opened { terms, wallets } => {
-                plain(out, (OPENED, terms));
+            Kind::Opened { terms, wallets, names } => {
+                match names.is_empty() {
+                    true => plain(out, (OPENED, terms)),
+                    false => plain(out, (OPENED_WITH_NAMES, names, terms)),
+                }
                 let previous = [&0].into_iter().chain(wallets);
                 let steps = wallets.iter().zip(previous).map(|(it, last)| it.wrapping_sub(*last));
                 put_sized(out, |out| steps.for_each(|step| put_unsigned(out, step)));
@@ -216,13 +229,14 @@ impl Event {
                 let transfer = Unpacker(input.sized()?).transfer(position.identity)?;
                 Kind::Decided { transfer, outcome, currency }
             }
-            OPENED => {
+            tag @ (OPENED | OPENED_WITH_NAMES) => {
+                let names = if tag == OPENED { vec![] } else { plain(input)? };
                 let (terms, mut steps) = (plain(input)?, Unpacker(input.sized()?));
                 let mut wallets: Vec<WalletId> = vec![];
                 while !steps.0.is_empty() {
                     wallets.push(wallets.last().unwrap_or(&0).wrapping_add(steps.unsigned()?));
                 }
-                Kind::Opened { terms, wallets }
+                Kind::Opened { terms, wallets, names }
             }
             COMPLETE => Kind::Complete,
             _ => return None,
@@ -288,8 +302,10 @@ fn packed_events_come_back_and_none_that_is_cut_short_does() {
     let position = Position { timestamp: at(90), identity: transfer.identity };
     let outcome = Outcome::declined(at(80), 1, Reason::Frozen);
     let terms = Terms { currency, opening_balance: -3, overdraft_limit: 9 };
+    let named = NamedWallet { wallet: 6, name: "ada/EUR".into(), class: "customer".into() };
     let events = [
         Event::opened(at(70), terms, vec![0, 5, u64::MAX]),
+        Event::opened_with_names(at(71), terms, vec![1, 6], vec![named]),
         Event::new(position, Kind::Decided { transfer, outcome, currency }),
         Event {
             history: History(u32::MAX),

@@ -197,6 +197,7 @@ impl Request {
             Self::Balances { wallets, .. } => wallets.len() / 4,
             Self::Wallets { wallets, .. } | Self::Settled { wallets } => wallets.len() / 4,
             Self::Open { wallets, .. } => wallets.len() / 64,
+            Self::OpenNamed { wallets, .. } => wallets.len() / 4,
             // The page itself is read later, in the time that is set aside for bulk reads.
             Self::Scan { .. } => PAGE_WEIGHT - 1,
             Self::Now | Self::Lookup(_) | Self::Find(_) | Self::Line(..) => 0,
@@ -214,6 +215,7 @@ impl Request {
             Self::Wallets { wallets, .. } => wallets.len() > SMALL_READ_WALLETS,
             Self::Scan { .. } => true,
             Self::Open { .. }
+            | Self::OpenNamed { .. }
             | Self::Now
             | Self::Lookup(_)
             | Self::Find(_)
@@ -284,7 +286,7 @@ impl Metered {
     ) -> Option<Self> {
         Some(match request {
             Request::Transfer(it) if it.legs.len() > SMALL_TRANSFER_LEGS => Self::WideTransfer,
-            Request::Transfer(_) | Request::Open { .. } => return None,
+            Request::Transfer(_) | Request::Open { .. } | Request::OpenNamed { .. } => return None,
             Request::Now | Request::Lookup(_) | Request::Find(_) | Request::Line(..) => Self::Small,
             &Request::Wallets { at, .. } => match is_ahead(at) {
                 true => Self::Future,

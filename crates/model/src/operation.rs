@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Span, Timestamp};
 
 use crate::{
-    Currency, DebitLimit, Few, Identity, Invalid, Leg, Outcome, Plan, REFERENCE_BYTES_MAX, Reason,
-    Transfer, TransferId, WalletId, WalletLimits,
+    Currency, DebitLimit, Few, Identity, Invalid, Leg, Memo, Outcome, Plan, Reason, Transfer,
+    TransferId, WalletId, WalletLimits,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -235,10 +235,10 @@ impl Transfer {
         owner: Option<WalletId>,
         mut kind: Kind,
         deadline: Option<Timestamp>,
-        reference: Box<str>,
+        memo: Memo,
     ) -> Result<Self, Invalid> {
+        memo.check()?;
         let usual_owner = match kind {
-            _ if reference.len() > REFERENCE_BYTES_MAX => return Err(Invalid::ReferenceTooLong),
             Kind::Hold { expiry: Expiry::After(span), .. } if span <= Span::ZERO => {
                 return Err(Invalid::Expiry);
             }
@@ -261,13 +261,13 @@ impl Transfer {
         let legs: Few<Leg> = kind.legs().iter().map(leg).collect();
         let mut transfer = match usual_owner.map(|it| Identity { owner: owner.unwrap_or(it), id }) {
             Some(identity) if legs.is_empty() && !matches!(kind, Kind::Transfer { .. }) => {
-                Self { identity, legs, currency: None, reference, operation: None }
+                Self { identity, legs, currency: None, memo, operation: None }
             }
             Some(identity) => {
                 let among_legs = owner.filter(|_| owner != usual_owner);
-                Self { identity, ..Self::new(id, among_legs, legs, None, reference)? }
+                Self { identity, ..Self::new(id, among_legs, legs, None, memo)? }
             }
-            None => Self::new(id, owner, legs, None, reference)?,
+            None => Self::new(id, owner, legs, None, memo)?,
         };
         if let Kind::Transfer { legs, .. } | Kind::Hold { legs, .. } | Kind::Capture { legs, .. } =
             &mut kind
@@ -325,8 +325,8 @@ impl Transfer {
     pub fn is_same_request(&self, other: &Self) -> bool {
         match (&self.operation, &other.operation) {
             (Some(one), Some(two)) => {
-                (self.identity, &self.reference, &one.kind, one.deadline)
-                    == (other.identity, &other.reference, &two.kind, two.deadline)
+                (self.identity, &self.memo, &one.kind, one.deadline)
+                    == (other.identity, &other.memo, &two.kind, two.deadline)
             }
             _ => self == other,
         }

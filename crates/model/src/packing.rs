@@ -9,10 +9,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Currency, DrawNote, Few, Identity, Leg, Operation, PlainTransfer, Plan, Transfer, WalletId,
+    Currency, DrawNote, Few, Identity, Leg, Memo, Operation, PlainTransfer, Plan, Transfer,
+    WalletId,
 };
 
-/// Stands where a plain transfer's reference would begin. No text has this byte.
+/// Stands where a plain transfer's memo would begin. No memo has this byte.
 const OPERATION_FOLLOWS: u8 = 0xff;
 
 #[inline(always)]
@@ -59,15 +60,15 @@ fn put_long_length(out: &mut Vec<u8>, at: usize, length: usize) {
 /// All of a transfer but its identity. It runs to the end of the bytes, so it must come last.
 #[inline]
 pub fn put_content(out: &mut Vec<u8>, transfer: &Transfer) {
-    let Transfer { identity: _, legs, currency, reference, operation } = transfer;
-    put_parts(out, legs, *currency, operation.as_deref(), reference);
+    let Transfer { identity: _, legs, currency, memo, operation } = transfer;
+    put_parts(out, legs, *currency, operation.as_deref(), memo.bytes());
 }
 
 impl PlainTransfer<'_> {
     /// As [`put_content`].
     #[inline(always)]
     pub fn put_content(self, out: &mut Vec<u8>) {
-        put_parts(out, self.legs, self.currency, None, self.reference);
+        put_parts(out, self.legs, self.currency, None, self.memo.bytes());
     }
 }
 
@@ -77,7 +78,7 @@ fn put_parts(
     legs: &[Leg],
     currency: Option<Currency>,
     operation: Option<&Operation>,
-    reference: &str,
+    memo: &[u8],
 ) {
     put_unsigned(out, (legs.len() as u64) << 1 | u64::from(currency.is_some()));
     for leg in legs {
@@ -86,8 +87,8 @@ fn put_parts(
     }
     currency.inspect(|currency| out.extend_from_slice(&currency.0));
     operation.inspect(|operation| put_marked(out, operation));
-    if !reference.is_empty() {
-        out.extend_from_slice(reference.as_bytes());
+    if !memo.is_empty() {
+        out.extend_from_slice(memo);
     }
 }
 
@@ -199,8 +200,21 @@ impl<'a> Unpacker<'a> {
             self.0 = rest;
             operation = Some(Box::new(Operation::deserialize(&mut self.0).ok()?));
         }
-        let reference = str::from_utf8(self.0).ok()?.into();
-        Some(Transfer { identity, legs, currency, reference, operation })
+        let memo = Memo::from_bytes(self.0)?.into();
+        Some(Transfer { identity, legs, currency, memo, operation })
+    }
+
+    /// Only the memo of what [`put_content`] wrote.
+    pub fn memo(mut self) -> Option<Memo<&'a [u8]>> {
+        let shape = self.unsigned()?;
+        (0..shape >> 1).try_for_each(|_| self.leg().map(drop))?;
+        if shape & 1 == 1 {
+            self.array::<3>()?;
+        } else if let [OPERATION_FOLLOWS, rest @ ..] = self.0 {
+            self.0 = rest;
+            Operation::deserialize(&mut self.0).ok()?;
+        }
+        Memo::from_bytes(self.0)
     }
 
     /// For what [`put_content`] wrote, whose legs take so many bytes: the currency that it names, if any.
@@ -209,8 +223,7 @@ impl<'a> Unpacker<'a> {
     pub fn plain_currency(mut self, legs_end: usize) -> Option<Option<Currency>> {
         let mut rest = Unpacker(self.0.get(legs_end..)?);
         let currency = if self.unsigned()? & 1 == 1 { Some(Currency(rest.array()?)) } else { None };
-        let is_text = |bytes: &[u8]| bytes.is_ascii() || str::from_utf8(bytes).is_ok();
-        (rest.0.len() <= crate::REFERENCE_BYTES_MAX && is_text(rest.0)).then_some(currency)
+        Memo::from_bytes(rest.0).map(|_| currency)
     }
 
     /// The plan, if there is one, in what [`put_content`] or [`put_plan`] wrote.

@@ -4,10 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{ClockRefusal, Interval, Span, Timestamp};
 
 use crate::feed::GroupEvents;
+use crate::find::KeyHash;
 use crate::limits::Limit;
 use crate::{
-    Currency, Few, GroupId, Identity, LEGS_MAX, OpenHold, Outcome, Position, REFERENCE_BYTES_MAX,
-    Terms, Transfer, WalletId, WalletState,
+    Currency, Few, GroupId, Identity, LEGS_MAX, NamedWallet, OpenHold, Outcome, Position,
+    REFERENCE_BYTES_MAX, Terms, Transfer, WalletId, WalletState,
 };
 
 /// Bounds the work that one request does in a single turn of a lane.
@@ -25,6 +26,8 @@ pub enum Request {
     Now,
     /// At most [`OPEN_WALLETS_MAX`] wallets, all of one group. Answered by [`Reply::Opened`].
     Open { terms: Terms, wallets: Vec<WalletId> },
+    /// The same for wallets with names, which must pass [`NamedWallet::check_all`].
+    OpenNamed { terms: Terms, wallets: Vec<NamedWallet> },
     /// Answered by [`Reply::Transfer`] or [`Reply::Conflict`].
     Transfer(Transfer),
     /// Answered by [`Reply::Lookup`].
@@ -56,11 +59,17 @@ impl Request {
             | Self::Wallets { wallets, .. }
             | Self::Settled { wallets } => wallets.first().copied(),
             Self::Open { wallets, .. } => wallets.first().copied(),
+            Self::OpenNamed { wallets, .. } => wallets.first().map(|it| it.wallet),
             Self::Lookup(identity) | Self::Find(identity) | Self::Line(identity, _) => {
                 Some(identity.owner)
             }
             Self::Scan { .. } | Self::Now => None,
         }
+    }
+
+    #[inline]
+    pub fn writes(&self) -> bool {
+        matches!(self, Self::Transfer(_) | Self::Open { .. } | Self::OpenNamed { .. })
     }
 
     #[inline]
@@ -164,6 +173,12 @@ pub enum Scan {
     Lost { after: Option<crate::LostRecord> },
     /// What is left of this hold or transfer. It has no row unless that was confirmed by the scan's timestamp.
     Remainder { of: Identity },
+    /// As [`Scan::Feed`], but only the outcomes that have a key with this hash.
+    Keyed { key: KeyHash, after: Position },
+    /// One wallet's name, if it has one.
+    Name { wallet: WalletId },
+    /// The wallets that have names, in the order of opening. It skips the group's first `from` wallets.
+    Names { from: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -192,6 +207,7 @@ pub enum Rows {
     Draws(Vec<crate::Draw>),
     Lost(Vec<crate::LostRecord>),
     Remainder(Option<Box<crate::RecentRemainder>>),
+    Names(Vec<NamedWallet>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -258,6 +274,7 @@ impl Scan {
             Self::Statement { wallet, .. }
             | Self::StatementBetween { wallet, .. }
             | Self::Draws { wallet, .. }
+            | Self::Name { wallet }
             | Self::Holds { wallet, .. } => Some(wallet),
             Self::Remainder { of } => Some(of.owner),
             _ => None,
@@ -510,4 +527,25 @@ pub enum Invalid {
          write-off. Events up to {after} are unchanged"
     )]
     CursorTooOld { after: Timestamp },
+    #[error(
+        "a write may have {} keys of 1 to {} bytes, and {} entries of metadata whose names are \
+         distinct and not empty, with {} bytes in all",
+        crate::KEYS_MAX,
+        crate::KEY_BYTES_MAX,
+        crate::METADATA_MAX,
+        crate::LABEL_BYTES_MAX
+    )]
+    Labels,
+    #[error(
+        "a name has 1 to {} bytes and a class at most {}, with no comma, no control character, no \
+         space at either end and no @ in front",
+        crate::NAME_BYTES_MAX,
+        crate::CLASS_BYTES_MAX
+    )]
+    Name,
+    /// No client sees it: the node goes on to the name's next candidate.
+    #[error("wallet {wallet} is already open, under another name or none")]
+    NameTaken { wallet: WalletId },
+    #[error("this token may not read wallet {wallet}")]
+    ReadDenied { wallet: WalletId },
 }

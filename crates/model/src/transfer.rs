@@ -5,14 +5,13 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::Timestamp;
 
-use crate::{Currency, Few, Invalid, Operation};
+use crate::{Currency, Few, Invalid, Memo, Operation};
 
 pub type WalletId = u64;
 /// Chosen by the client, and unique only among the transfers of one owner wallet.
 pub type TransferId = u128;
 
 pub const LEGS_MAX: usize = 1_000;
-pub const REFERENCE_BYTES_MAX: usize = 140;
 
 /// What a wallet is opened with. An [`Amendment`](crate::Amendment) can set another limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -66,7 +65,7 @@ pub struct Transfer {
     /// When given, every wallet must hold it. Either way all wallets must hold the same one.
     /// An operation has none here, but one for each leg.
     pub currency: Option<Currency>,
-    pub reference: Box<str>,
+    pub memo: Memo,
     /// A plain transfer has none.
     pub operation: Option<Box<Operation>>,
 }
@@ -83,19 +82,19 @@ impl BorshSerialize for Transfer {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let plain = self.currency.map_or(Detail::None, Detail::Currency);
         let detail = self.operation.as_deref().map_or(plain, Detail::Operation);
-        (self.identity, &self.legs, detail, &self.reference).serialize(writer)
+        (self.identity, &self.legs, detail, &self.memo).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Transfer {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (identity, legs, detail, reference) = BorshDeserialize::deserialize_reader(reader)?;
+        let (identity, legs, detail, memo) = BorshDeserialize::deserialize_reader(reader)?;
         let (currency, operation) = match detail {
             Detail::None => (None, None),
             Detail::Currency(currency) => (Some(currency), None),
             Detail::Operation(operation) => (None, Some(Box::new(operation))),
         };
-        Ok(Self { identity, legs, currency, reference, operation })
+        Ok(Self { identity, legs, currency, memo, operation })
     }
 }
 
@@ -107,17 +106,30 @@ impl Transfer {
         owner: Option<WalletId>,
         mut legs: Few<Leg>,
         currency: Option<Currency>,
-        reference: Box<str>,
+        memo: Memo,
     ) -> Result<Self, Invalid> {
-        let identity = PlainTransfer::new(id, owner, &mut legs, currency, &reference)?.identity;
-        Ok(Self { identity, legs, currency, reference, operation: None })
+        let identity =
+            PlainTransfer::new(id, owner, &mut legs, currency, memo.borrowed())?.identity;
+        Ok(Self { identity, legs, currency, memo, operation: None })
     }
 
     /// None for an operation.
     #[inline(always)]
     pub fn plain(&self) -> Option<PlainTransfer<'_>> {
-        let &Self { identity, ref legs, currency, ref reference, ref operation } = self;
-        operation.is_none().then(|| PlainTransfer { identity, legs, currency, reference })
+        let &Self { identity, ref legs, currency, ref memo, ref operation } = self;
+        operation.is_none().then(|| PlainTransfer {
+            identity,
+            legs,
+            currency,
+            memo: memo.borrowed(),
+        })
+    }
+
+    /// How many rows of a page it counts as.
+    #[inline]
+    pub fn rows(&self) -> usize {
+        crate::limits::journal_rows(self.legs.len())
+            + self.memo.bytes().len() / (crate::REFERENCE_BYTES_MAX + 1)
     }
 }
 
@@ -127,16 +139,16 @@ pub struct PlainTransfer<'a> {
     pub identity: Identity,
     pub legs: &'a [Leg],
     pub currency: Option<Currency>,
-    pub reference: &'a str,
+    pub memo: Memo<&'a [u8]>,
 }
 
 impl From<PlainTransfer<'_>> for Transfer {
-    fn from(PlainTransfer { identity, legs, currency, reference }: PlainTransfer) -> Self {
+    fn from(PlainTransfer { identity, legs, currency, memo }: PlainTransfer) -> Self {
         Self {
             identity,
             legs: legs.iter().copied().collect(),
             currency,
-            reference: reference.into(),
+            memo: memo.into(),
             operation: None,
         }
     }
@@ -150,14 +162,12 @@ impl<'a> PlainTransfer<'a> {
         owner: Option<WalletId>,
         legs: &'a mut [Leg],
         currency: Option<Currency>,
-        reference: &'a str,
+        memo: Memo<&'a [u8]>,
     ) -> Result<Self, Invalid> {
         if !(2..=LEGS_MAX).contains(&legs.len()) {
             return Err(Invalid::LegCount { count: legs.len() as u64 });
         }
-        if reference.len() > REFERENCE_BYTES_MAX {
-            return Err(Invalid::ReferenceTooLong);
-        }
+        memo.check()?;
         if !legs.is_sorted_by_key(|leg| leg.wallet) {
             legs.sort_unstable_by_key(|leg| leg.wallet);
         }
@@ -176,7 +186,7 @@ impl<'a> PlainTransfer<'a> {
         if legs.iter().all(|leg| leg.wallet != owner) {
             return Err(Invalid::OwnerNotALeg { owner });
         }
-        Ok(Self { identity: Identity { owner, id }, legs, currency, reference })
+        Ok(Self { identity: Identity { owner, id }, legs, currency, memo })
     }
 }
 

@@ -223,6 +223,10 @@ impl Schemas {
             Kind::Enum(values) => {
                 json!({ "type": "string", "enum": Vec::from_iter(values.iter().map(|it| &it.1)) })
             }
+            Kind::Entry => {
+                let map = json!({ "type": "object", "additionalProperties": { "type": "string" } });
+                return described(map, &field.comment);
+            }
             Kind::Message(message) => self.message(message, way),
             Kind::Id => json!({
                 "type": "string",

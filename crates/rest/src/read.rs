@@ -6,6 +6,7 @@
 use std::fmt;
 
 use meridian_api::{BATCH_OPERATIONS_MAX, MESSAGE_BYTES_MAX, pb};
+use meridian_model::{Invalid, METADATA_MAX};
 use prost::encoding::{self, WireType, encode_key, encode_varint};
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 
@@ -108,7 +109,13 @@ impl<'de> Visitor<'de> for Nullable<'_> {
     type Value = bool;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "a list for `{}`", self.0.name)
+        let is_map = matches!(self.0.kind, Kind::Entry);
+        write!(
+            f,
+            "{} for `{}`",
+            if is_map { "an object of strings" } else { "a list" },
+            self.0.name
+        )
     }
 
     fn visit_none<E: Error>(self) -> Result<bool, E> {
@@ -117,6 +124,7 @@ impl<'de> Visitor<'de> for Nullable<'_> {
 
     fn visit_some<D: Deserializer<'de>>(self, json: D) -> Result<bool, D::Error> {
         match self.0.is_list {
+            true if matches!(self.0.kind, Kind::Entry) => json.deserialize_map(self),
             true => json.deserialize_seq(self),
             false => Value(self.0, self.1).deserialize(json).map(|()| true),
         }
@@ -125,6 +133,21 @@ impl<'de> Visitor<'de> for Nullable<'_> {
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<bool, A::Error> {
         while list.next_element_seed(Value(self.0, self.1))?.is_some() {
             check_size(self.1)?;
+        }
+        Ok(true)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<bool, A::Error> {
+        let mut names = vec![];
+        while let Some((name, value)) = object.next_entry::<String, String>()? {
+            if names.contains(&name) || names.len() == METADATA_MAX {
+                return Err(Error::custom(Invalid::Labels));
+            }
+            nested(self.0.number, self.1, |out| {
+                encoding::string::encode(1, &name, out);
+                encoding::string::encode(2, &value, out);
+            });
+            names.push(name);
         }
         Ok(true)
     }
@@ -217,7 +240,7 @@ impl Visitor<'_> for Value<'_> {
             }
             Kind::Id => f.write_str("a string with a whole number of up to 128 bits, or a UUID"),
             Kind::ReadAt => write!(f, "the string {READ_AT_FORMS}"),
-            Kind::Double | Kind::Message(_) => f.write_str("left out"),
+            Kind::Double | Kind::Entry | Kind::Message(_) => f.write_str("left out"),
         }
     }
 
@@ -264,7 +287,7 @@ impl Visitor<'_> for Value<'_> {
                 let at = read_at(text).ok_or_else(wrong)?;
                 self.message(&at);
             }
-            Kind::Double | Kind::Message(_) => return Err(wrong()),
+            Kind::Double | Kind::Entry | Kind::Message(_) => return Err(wrong()),
         }
         Ok(())
     }

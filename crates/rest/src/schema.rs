@@ -13,8 +13,8 @@ use prost_types::{
 
 const PACKAGE: &str = ".meridian.v1.";
 /// Protobuf takes a missing number for zero. But a leg that lacks its wallet must not pay wallet 0.
-const REQUIRED: [&str; 9] =
-    ["amount", "id", "hold", "wallet", "change", "owner", "first", "last", "timestamp"];
+const REQUIRED: [&str; 10] =
+    ["amount", "id", "key", "hold", "wallet", "change", "owner", "first", "last", "timestamp"];
 /// These are for Meridian's own programs.
 const HIDDEN: [&str; 2] = ["packed", "new_sources"];
 
@@ -51,6 +51,8 @@ pub enum Kind {
     /// The values that have a meaning, each with its name as the commands spell it.
     Enum(Vec<(i32, String)>),
     Message(Message),
+    /// An entry of a map from text to text. Together they are one object in JSON.
+    Entry,
     /// These two are messages in gRPC, and strings in JSON.
     Id,
     ReadAt,
@@ -94,7 +96,9 @@ impl Kind {
                 WireType::SixtyFourBit
             }
             Self::Bool | Self::Integer(_) | Self::Enum(_) => WireType::Varint,
-            Self::Text | Self::Message(_) | Self::Id | Self::ReadAt => WireType::LengthDelimited,
+            Self::Text | Self::Entry | Self::Message(_) | Self::Id | Self::ReadAt => {
+                WireType::LengthDelimited
+            }
         }
     }
 }
@@ -177,6 +181,7 @@ fn kind_of(field: &FieldDescriptorProto) -> Kind {
         Type::Message => match local(field.type_name()) {
             "TransferId" => Kind::Id,
             "ReadAt" => Kind::ReadAt,
+            name if name.ends_with(".MetadataEntry") => Kind::Entry,
             name => Kind::Message(Message::named(name)),
         },
         other => panic!("{other:?} has no form in JSON, so `{}` needs one", field.name()),

@@ -64,6 +64,8 @@ fn the_extremes_of_a_transfer_come_back_as_they_were_sent() {
         ],
         "currency": "",
         "reference": "\"caf\u{e9}\"\n\\",
+        "keys": ["order:17", "\"\u{e9}\""],
+        "metadata": { "": "no name", "\"a\"": "", "till": "7" },
     });
     let transfer: pb::Transfer =
         translate("POST", "/v1/transfers", &format!("\u{feff}{sent}\r\n")).unwrap();

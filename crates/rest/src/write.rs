@@ -86,12 +86,13 @@ pub fn member(field: &Field, encoded: &[u8], out: &mut Vec<u8>) {
     let mut values = values(field, encoded);
     if field.is_list {
         key(&field.name, out);
-        out.push(b'[');
+        let [open, close] = if matches!(field.kind, Kind::Entry) { *b"{}" } else { *b"[]" };
+        out.push(open);
         for (place, raw) in values.enumerate() {
             out.extend((place > 0).then_some(b','));
             value(&field.kind, raw, out);
         }
-        out.push(b']');
+        out.push(close);
     } else if let Some(raw) = values.next().or_else(|| (!field.may_be_absent()).then(Raw::default))
     {
         key(&field.name, out);
@@ -118,6 +119,17 @@ pub fn value(kind: &Kind, Raw { bits, bytes }: Raw, out: &mut Vec<u8>) {
         }
         Kind::Enum(values) => {
             json(values.iter().find(|it| it.0 == bits as i32).map(|it| &it.1), out);
+        }
+        Kind::Entry => {
+            let (mut entry, mut input) = ([""; 2], bytes);
+            while !input.is_empty() {
+                let (number, wire_type) = decode_key(&mut input).expect(OWN);
+                let text = Raw::take(wire_type, &mut input).bytes;
+                entry[number as usize - 1] = str::from_utf8(text).expect(OWN);
+            }
+            json(entry[0], out);
+            out.push(b':');
+            json(entry[1], out);
         }
         Kind::Message(message) => object(message, bytes, out),
         Kind::Id => json(Id(pb::TransferId::decode(bytes).expect(OWN).into()), out),

@@ -116,7 +116,7 @@ impl Group {
             let leg = |(&slot, change)| Leg { wallet: u64::from(slot) * 24, change };
             let legs = changes.clone().map(leg).collect();
             let transfer =
-                Transfer { identity, legs, currency: None, reference: "".into(), operation: None };
+                Transfer { identity, legs, currency: None, memo: "".into(), operation: None };
             for (&slot, change) in changes {
                 self.book.post(slot, Position { timestamp, identity }, change);
             }

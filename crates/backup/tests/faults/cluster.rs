@@ -127,7 +127,7 @@ impl State {
         let (identity, legs) =
             (Identity { owner, id: 1 }, [Leg { wallet, change: 0 }].into_iter().collect());
         let transfer =
-            Transfer { identity, legs, currency: None, reference: "".into(), operation: None };
+            Transfer { identity, legs, currency: None, memo: "".into(), operation: None };
         self.decide(transfer, Outcome::confirmed(self.now + Span::NANOSECOND));
         self.touched.push(wallet);
     }

@@ -46,11 +46,13 @@ impl Origin {
     pub fn item(&self, request: &Request, present: Timestamp) -> Option<Item> {
         let referenced = |it: Transfer| {
             let reference = reference_of(it.identity.id, self.reference_bytes);
-            Item::Transfer(Transfer { reference, ..it })
+            Item::Transfer(Transfer { memo: reference.into(), ..it })
         };
         match &request.op {
             Op::Transfer { id, owner, legs } => {
-                Transfer::new(*id, *owner, legs.clone(), None, Box::default()).ok().map(referenced)
+                Transfer::new(*id, *owner, legs.clone(), None, Default::default())
+                    .ok()
+                    .map(referenced)
             }
             Op::Read { wallets, ago_us } => {
                 let past = |ago| (present - span_us(ago)).max(self.prepared);
@@ -68,7 +70,7 @@ impl Origin {
 }
 
 /// Hexadecimal digits that follow from the id, since a resend must have the same content.
-fn reference_of(id: TransferId, bytes: usize) -> Box<str> {
+fn reference_of(id: TransferId, bytes: usize) -> String {
     let mut word = scatter((id >> 64) as u64) ^ id as u64;
     let digit = |place: usize| {
         word = if place.is_multiple_of(16) { scatter(word ^ !0) } else { word.rotate_right(4) };
@@ -76,7 +78,7 @@ fn reference_of(id: TransferId, bytes: usize) -> Box<str> {
     };
     let mut reference = String::with_capacity(bytes);
     reference.extend((0..bytes).map(digit));
-    reference.into()
+    reference
 }
 
 /// Whether no pipeline carries it.

@@ -1,5 +1,6 @@
 //! A recorded transfer or operation, as lookups and listings print it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use meridian_model::{
@@ -26,6 +27,10 @@ pub struct Content<'a> {
     details: Option<Details>,
     #[serde(skip_serializing_if = "str::is_empty")]
     reference: &'a str,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    keys: Vec<&'a str>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    metadata: BTreeMap<&'a str, &'a str>,
 }
 
 /// What a plain transfer lacks.
@@ -80,7 +85,9 @@ impl<'a> Content<'a> {
             legs: legs.map(|leg| (leg.wallet, leg.change)).collect(),
             currency: transfer.currency.as_ref().map(Currency::to_string),
             details: transfer.operation.as_deref().map(|it| Details::of(it, is_shown)),
-            reference: &transfer.reference,
+            reference: transfer.memo.reference(),
+            keys: transfer.memo.keys().collect(),
+            metadata: transfer.memo.metadata().collect(),
         }
     }
 
@@ -152,7 +159,11 @@ impl fmt::Display for Content<'_> {
         }
         self.currency.iter().try_for_each(|currency| write!(f, " {currency}"))?;
         // Escaped, because a payer wrote it and this is an auditor's terminal.
-        if self.reference.is_empty() { Ok(()) } else { write!(f, "  {:?}", self.reference) }
+        if !self.reference.is_empty() {
+            write!(f, "  {:?}", self.reference)?;
+        }
+        self.keys.iter().try_for_each(|key| write!(f, "  key {key:?}"))?;
+        self.metadata.iter().try_for_each(|(name, value)| write!(f, "  {name:?}={value:?}"))
     }
 }
 

@@ -5,12 +5,13 @@ use std::io::{self, BufWriter, Write};
 use anyhow::Context;
 use meridian_client::{Client, Cursor, Error, Role};
 use meridian_model::feed::{Event, Kind, Partition, Query};
-use meridian_model::{Currency, Kind as OperationKind, Reason, Verdict, WalletId};
+use meridian_model::{Currency, Kind as OperationKind, NamedWallet, Reason, Verdict, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
 use super::content::Content;
 use super::json::{as_text, ts_and_time};
+use super::names::Named;
 use super::sink::{Delivery, Target};
 use super::times::{self, Moment, Start, date};
 use super::{Failed, Session, explain};
@@ -206,6 +207,8 @@ enum Details<'a> {
         currency: Currency,
         balance: i64,
         overdraft: i64,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        names: Vec<Named<'a>>,
     },
     Complete,
     Error(Failed),
@@ -233,7 +236,11 @@ impl<'a> Details<'a> {
                     _ => Self::Commit(content),
                 }
             }
-            Kind::Opened { terms, wallets } => Self::Open {
+            Kind::Opened { terms, wallets, names } => Self::Open {
+                names: match only {
+                    Some(&it) => Vec::from_iter(NamedWallet::among(names, it).map(Named::from)),
+                    None => names.iter().map(Named::from).collect(),
+                },
                 wallets: only.map_or(wallets, std::slice::from_ref),
                 currency: terms.currency,
                 balance: terms.opening_balance,
@@ -254,8 +261,9 @@ impl std::fmt::Display for Details<'_> {
             Self::Decline { content, wallet, reason, .. } => {
                 write!(f, "decline  {content}  ({reason}, wallet {wallet})")
             }
-            Self::Open { wallets, currency, balance, overdraft } => {
-                write!(f, "open     {balance} {currency}, overdraft {overdraft}: {wallets:?}")
+            Self::Open { wallets, currency, balance, overdraft, names } => {
+                write!(f, "open     {balance} {currency}, overdraft {overdraft}: {wallets:?}")?;
+                names.iter().try_for_each(|it| write!(f, "  {} is {it}", it.wallet))
             }
             Self::Complete => write!(f, "complete"),
             Self::Error(failed) => write!(f, "{}", failed.error),

@@ -278,7 +278,7 @@ impl Totals {
 }
 
 fn add_event(event: &Event, sums: &mut BTreeMap<Currency, Sums>) {
-    if let Kind::Opened { terms, wallets } = &event.kind {
+    if let Kind::Opened { terms, wallets, .. } = &event.kind {
         let own = sums.entry(terms.currency).or_default();
         own.opened_with += i128::from(terms.opening_balance) * wallets.len() as i128;
     }

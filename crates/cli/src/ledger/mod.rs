@@ -12,6 +12,7 @@ mod import;
 mod json;
 mod limits;
 mod list;
+mod names;
 mod open;
 mod pay;
 mod read;

@@ -44,7 +44,7 @@ fn past(client: &Client, at: Timestamp) -> Past {
                     Kind::Decided { transfer, outcome, .. } => {
                         decisions.push((position, transfer, outcome))
                     }
-                    Kind::Opened { terms, wallets } => {
+                    Kind::Opened { terms, wallets, .. } => {
                         openings.extend(wallets.iter().map(|&it| (it, position.timestamp, terms)));
                     }
                     Kind::Complete => {}

@@ -95,7 +95,7 @@ fn a_statement_pages_from_its_newest_line_with_the_references_of_other_groups() 
     let pay = |id: u64| {
         let paying = transfer(id.into(), &[(1, 1), (2 + id % 19, -1)]);
         let reference = format!("order {id}").into();
-        cluster.client.transfer(meridian_model::Transfer { reference, ..paying })
+        cluster.client.transfer(meridian_model::Transfer { memo: reference, ..paying })
     };
     assert!(block_on(join_all((0..1_500).map(pay))).iter().all(Result::is_ok));
     let rows = |arguments: &str| {

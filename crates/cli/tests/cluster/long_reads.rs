@@ -237,7 +237,7 @@ fn payees_of_wide_payrolls_read_their_references_at_once_and_meet_no_limit() {
     let legs = Vec::from_iter((2..=1_000).map(|payee| (payee, 1)).chain([(1, -999)]));
     let references = Vec::from_iter((0..20).map(|month| format!("pay of month {month}")));
     for (id, reference) in (0..).zip(&references) {
-        let payroll = Transfer { reference: reference[..].into(), ..transfer(id, &legs) };
+        let payroll = Transfer { memo: reference[..].into(), ..transfer(id, &legs) };
         assert_eq!(meridian_fleet::block_on(client.transfer(payroll)).unwrap().reason, None);
     }
     let read = async |payee| {

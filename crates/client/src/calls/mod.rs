@@ -5,6 +5,7 @@
 
 mod feed;
 mod long;
+mod names;
 mod open;
 mod tries;
 mod wallets;

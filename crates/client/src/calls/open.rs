@@ -98,9 +98,9 @@ impl Client {
             opening_balance: terms.opening_balance,
             overdraft_limit: terms.overdraft_limit,
             ranges,
-            wallets: Vec::new(),
             job_wallets,
             seen: self.0.seen.nanos(),
+            ..Default::default()
         };
         let tries = AtomicU32::new(0);
         let reply = self.call_after_lookup(first, |mut to| {
@@ -108,7 +108,7 @@ impl Client {
             let request = request.clone();
             async move { to.ledger.open_wallets(request).await }
         });
-        let pb::OpenWalletsReply { timestamp, created } = reply.await?;
+        let pb::OpenWalletsReply { timestamp, created, .. } = reply.await?;
         let timestamp = Timestamp::from_nanos(timestamp);
         let may_have_created_more = tries.into_inner() > 1 && created < count;
         Ok((count, Opened { timestamp, created, may_have_created_more }))

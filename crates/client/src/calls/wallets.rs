@@ -23,7 +23,7 @@ pub struct SettledBalances {
     pub balances: Vec<SettledBalance>,
 }
 
-fn decoded<W, T: TryFrom<W, Error = Malformed>>(wire: Vec<W>) -> Result<Vec<T>, Error> {
+pub(super) fn decoded<W, T: TryFrom<W, Error = Malformed>>(wire: Vec<W>) -> Result<Vec<T>, Error> {
     let all = wire.into_iter().map(T::try_from).collect::<Result<_, _>>();
     all.map_err(|malformed| Error::Refused(malformed.into()))
 }

@@ -116,6 +116,18 @@ impl pb::ledger_server::Ledger for StandIn {
         Err(Status::unimplemented("the feed is tested on real nodes"))
     }
 
+    async fn find(&self, _: Request<pb::FindRequest>) -> Answer<pb::FindReply> {
+        Err(Status::unimplemented("keys are tested on real nodes"))
+    }
+
+    async fn resolve(&self, _: Request<pb::ResolveRequest>) -> Answer<pb::NamesReply> {
+        Err(Status::unimplemented("names are tested on real nodes"))
+    }
+
+    async fn names(&self, _: Request<pb::NamesRequest>) -> Answer<pb::NamesReply> {
+        Err(Status::unimplemented("names are tested on real nodes"))
+    }
+
     async fn exchange(&self, request: Request<Streaming<pb::Batch>>) -> Answer<Parts<pb::Answers>> {
         let (denies, delay) = (self.denies_transfers, self.delay);
         let answers = request.into_inner().map(move |batch| match batch? {

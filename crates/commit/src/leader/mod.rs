@@ -356,7 +356,11 @@ impl<B: Book> Leader<'_, B> {
                     Query::Transfer(transfer) => self.transfer(caller, stamp, transfer),
                     Query::HastyTransfer(transfer) => self.hasty_transfer(caller, stamp, transfer),
                     Query::Open { terms, wallets } => {
-                        self.open(caller, stamp, *terms, wallets.clone())
+                        self.open(caller, stamp, *terms, wallets.clone(), &[])
+                    }
+                    Query::OpenNamed { terms, wallets: names } => {
+                        let wallets = names.iter().map(|it| it.wallet).collect();
+                        self.open(caller, stamp, *terms, wallets, names)
                     }
                     &Query::Lookup(identity)
                         if let Some(marked) = self.marked_decision(identity) =>

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use meridian_model::{Invalid, OPEN_WALLETS_MAX, Terms, WalletId};
+use meridian_model::{Invalid, NamedWallet, OPEN_WALLETS_MAX, Terms, WalletId};
 use meridian_protocol::Caller;
-use meridian_protocol::ports::{Book, Config};
+use meridian_protocol::ports::{Book, Config, Slot, Unreadable};
 use meridian_protocol::wire::Answer;
 use meridian_time::Timestamp;
 
@@ -80,12 +80,30 @@ impl<B: Book> Leader<'_, B> {
         if fits { Ok(()) } else { Err(Invalid::LedgerFull { wallets_max }) }
     }
 
+    /// Why the wallet that is in this slot is not the one that is asked for.
+    fn mismatch(
+        &self,
+        slot: Slot,
+        terms: Terms,
+        names: &[NamedWallet],
+    ) -> Result<Option<Invalid>, Unreadable> {
+        let account = self.ledger.book.account(slot);
+        let (wallet, has) = (account.wallet, self.ledger.name_of(slot)?);
+        let (has, asked) = (has.as_ref(), NamedWallet::among(names, wallet));
+        if asked.is_some_and(|asked| has.is_none_or(|has| has.name != asked.name)) {
+            return Ok(Some(Invalid::NameTaken { wallet }));
+        }
+        Ok(((account.terms, has) != (terms, asked)).then_some(Invalid::OtherTerms { wallet }))
+    }
+
+    /// `names` has all the wallets or none.
     pub(super) fn open(
         &mut self,
         caller: Caller,
         stamp: Timestamp,
         terms: Terms,
         mut wallets: Vec<WalletId>,
+        names: &[NamedWallet],
     ) {
         wallets.sort_unstable();
         wallets.dedup();
@@ -107,16 +125,11 @@ impl<B: Book> Leader<'_, B> {
             if let Some(&later) = wallets.get(number + PREFETCH_AHEAD) {
                 book.prefetch_wallet(later, 0);
             }
-            match book.find(wallet) {
+            match book.find(wallet).map(|slot| self.mismatch(slot, terms, names)) {
                 None => new.push(wallet),
-                Some(slot) if book.account(slot).terms == terms => {}
-                Some(_) => {
-                    return self.answer(
-                        caller,
-                        stamp,
-                        Answer::Invalid(Invalid::OtherTerms { wallet }),
-                    );
-                }
+                Some(Ok(None)) => {}
+                Some(Ok(Some(why))) => return self.answer(caller, stamp, Answer::Invalid(why)),
+                Some(Err(Unreadable)) => return self.answer(caller, stamp, Answer::Again),
             }
         }
         let wallets = new;
@@ -138,8 +151,12 @@ impl<B: Book> Leader<'_, B> {
                 wallets: wallets.clone(),
                 is_rejected: false,
             });
-            self.leadership
-                .log_then(&Record::Open { stamp, terms, wallets }, RareAfterCommit::Opened);
+            let named = wallets.iter().filter_map(|&it| NamedWallet::among(names, it).cloned());
+            let record = match Vec::from_iter(named) {
+                named if named.is_empty() => Record::Open { stamp, terms, wallets },
+                wallets => Record::OpenNamed { stamp, terms, wallets },
+            };
+            self.leadership.log_then(&record, RareAfterCommit::Opened);
             let (serial, why) = (self.next_serial(), Invalid::AlreadyOpened { created });
             self.leadership.attach(&Record::Reject {
                 serial,

@@ -180,6 +180,9 @@ impl<B: Book> Ledger<B> {
             if attempt.owner == self.group {
                 let decision = PackedDecision::confirmed(position, serial, content);
                 history = history.wrapping_sub(decision.digest());
+                super::labels::for_each_key(position, content, |key| {
+                    history = history.wrapping_sub(tally_digest(key, 1));
+                });
             }
         }
         let (closed, lease_end) = (closed.as_nanos() as u64, lease_end.as_nanos() as u64);

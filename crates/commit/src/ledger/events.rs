@@ -49,7 +49,7 @@ impl<B: Book> Ledger<B> {
         while rows < limit {
             let is_next = |it: &Event| decisions.peek().is_none_or(|next| it.position <= next.0);
             let event = if let Some(opening) = openings.next_if(is_next) {
-                opening
+                self.with_names(opening)?
             } else if let Some((position, Decision { transfer, outcome, .. })) = decisions.next() {
                 let owner = self.book.find(position.identity.owner).ok_or(Unreadable)?;
                 let currency = self.book.account(owner).terms.currency;
@@ -118,7 +118,7 @@ impl<B: Book> Ledger<B> {
         std::iter::from_fn(next)
     }
 
-    fn first_slot_since(&self, timestamp: Timestamp) -> Slot {
+    pub(super) fn first_slot_since(&self, timestamp: Timestamp) -> Slot {
         let (mut low, mut high) = (0, self.book.wallets());
         while low < high {
             let middle = low.midpoint(high);

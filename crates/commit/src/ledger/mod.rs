@@ -13,6 +13,7 @@ mod checks;
 mod digest;
 mod entry;
 mod events;
+mod labels;
 mod lost;
 mod open;
 mod open_section;
@@ -301,6 +302,9 @@ impl<B: Book> Ledger<B> {
                 self.state.digests.open(stamp, terms, &wallets);
                 self.book.open(stamp, terms, &wallets);
             }
+            Record::OpenNamed { stamp, terms, wallets } => {
+                self.open_named(stamp, terms, &wallets)?
+            }
             Record::Agreement(record) => self.apply_agreement(record),
             Record::Close(_) => {}
             Record::Lease { end } => self.state.lease_end = self.state.lease_end.max(end),
@@ -315,6 +319,7 @@ impl<B: Book> Ledger<B> {
         let decision = decision.pack(&mut content).filed_above(closed);
         self.state.digests.decide(&decision);
         self.book.decide_packed(&decision);
+        labels::index_keys(&mut self.book, &mut self.state.digests, &decision);
     }
 
     fn pass(&mut self, serial: Serial) {

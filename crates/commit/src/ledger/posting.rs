@@ -188,6 +188,7 @@ impl<B: Book> Poster<'_, B> {
         let decision = PackedDecision::confirmed(position, serial, content);
         self.digests.decide(&decision);
         self.book.decide_packed(&decision);
+        super::labels::index_keys(self.book, self.digests, &decision);
         Ok(legs.rest().may_have_plan())
     }
 

@@ -72,10 +72,13 @@ impl<B: Book> Ledger<B> {
     pub fn is_safe_for(&self, scan: Scan, at: Timestamp) -> bool {
         let slot = scan.wallet().map(|wallet| self.book.find(wallet));
         let may_list = |prepared: OpenPrepare| match (scan, slot) {
+            (Scan::Name { .. } | Scan::Names { .. }, _) => false,
             (_, Some(slot)) => slot.is_some_and(|it| prepared.posts_to(it)),
             // It has only the group's losses, which every statement asks for.
             (Scan::Feed { after }, _) if after == Position::end_of(at) => false,
-            (Scan::Feed { .. } | Scan::Journal { .. }, _) => prepared.attempt.owner == self.group,
+            (Scan::Feed { .. } | Scan::Journal { .. } | Scan::Keyed { .. }, _) => {
+                prepared.attempt.owner == self.group
+            }
             _ => true,
         };
         let open = self.state.prepared.iter().map(|(_, prepared)| prepared);
@@ -124,6 +127,14 @@ impl<B: Book> Ledger<B> {
             Scan::Postings { since, from, after } => {
                 self.postings((since, at), (from, after), limit as usize)?
             }
+            Scan::Keyed { key, after } => self.page_of_key(key, after, at, limit as usize)?,
+            Scan::Names { from } => self.page_of_names(from, at, limit as usize)?,
+            Scan::Name { wallet } => match self.find_at(wallet, at) {
+                Ok((slot, _)) => {
+                    Page { rows: Rows::Names(Vec::from_iter(self.name_of(slot)?)), next: None }
+                }
+                Err(unknown) => return self.if_sound(Answer::Invalid(unknown)),
+            },
             Scan::Lost { after } => self.lost_records(after, limit as usize),
             Scan::Remainder { of } => match self.find_at(of.owner, at) {
                 Ok(owner) => {

@@ -3,7 +3,7 @@
 //! These and the ledger's state are on disk: a change to either needs a new `FORMAT` in the store.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Invalid, Terms, WalletId};
+use meridian_model::{Invalid, NamedWallet, Terms, WalletId};
 use meridian_protocol::ports::{Decision, Serial};
 use meridian_protocol::wire::{AttemptId, CallId};
 use meridian_time::Timestamp;
@@ -61,6 +61,12 @@ pub enum Record {
         stamp: Timestamp,
         decision: Decision,
     },
+    /// Since format 28. As [`Record::Open`].
+    OpenNamed {
+        stamp: Timestamp,
+        terms: Terms,
+        wallets: Vec<NamedWallet>,
+    },
 }
 
 impl Record {
@@ -68,7 +74,7 @@ impl Record {
     #[inline]
     pub fn closes(&self) -> Timestamp {
         match self {
-            Self::Open { stamp, .. } | Self::Close(stamp) => *stamp,
+            Self::Open { stamp, .. } | Self::OpenNamed { stamp, .. } | Self::Close(stamp) => *stamp,
             Self::Decline(decision)
             | Self::Decline24(decision)
             | Self::LateDecline { decision, .. } => decision.outcome.timestamp,

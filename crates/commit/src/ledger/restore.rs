@@ -116,6 +116,7 @@ impl<B: Book> Ledger<B> {
                 decision.pack(content).filed_above(position.timestamp - Span::NANOSECOND);
             self.state.digests.decide(&decision);
             self.book.decide_packed(&decision);
+            super::labels::index_keys(&mut self.book, &mut self.state.digests, &decision);
             let half_applied = &mut self.state.agreement.half_applied;
             if missing.iter().any(|leg| transfer.has_effect(leg)) {
                 half_applied.insert(position.identity, position.timestamp);

@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::feed::Event;
-use meridian_model::limits::journal_rows;
 use meridian_model::{Commit, GroupId, Position};
 
 pub trait Row {
@@ -22,7 +21,7 @@ impl Row for Commit {
     }
 
     fn rows(&self) -> usize {
-        journal_rows(self.transfer.legs.len())
+        self.transfer.rows()
     }
 }
 

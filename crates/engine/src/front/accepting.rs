@@ -204,6 +204,10 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
             let one_group = |pair: &[u64]| sharding.group_of(pair[0]) == sharding.group_of(pair[1]);
             wallets.len() <= OPEN_WALLETS_MAX && wallets.windows(2).all(one_group)
         }
+        Request::OpenNamed { terms, wallets } => {
+            terms.check().and(meridian_model::NamedWallet::check_all(wallets))?;
+            wallets.iter().map(|it| sharding.group_of(it.wallet)).is_sorted_by(|a, b| a == b)
+        }
         Request::Balances { wallets, .. } | Request::Wallets { wallets, .. } => {
             wallets.len() <= READ_WALLETS_MAX
         }

@@ -138,8 +138,10 @@ impl Call {
                 (0..sharding.groups).for_each(|group| asking.add(group, false));
             }
             Request::Now => {}
-            Request::Open { wallets, .. } => {
-                wallets.first().inspect(|&&wallet| asking.add(sharding.group_of(wallet), false));
+            request @ (Request::Open { .. } | Request::OpenNamed { .. }) => {
+                request
+                    .first_wallet()
+                    .inspect(|&wallet| asking.add(sharding.group_of(wallet), false));
             }
             Request::Transfer(Transfer { identity, .. })
             | Request::Lookup(identity)
@@ -180,7 +182,7 @@ impl Call {
                 Answer::HalfApplied(_),
                 Request::Transfer(_) | Request::Lookup(_) | Request::Find(_) | Request::Line(..),
             )
-            | (Answer::Opened { .. }, Request::Open { .. })
+            | (Answer::Opened { .. }, Request::Open { .. } | Request::OpenNamed { .. })
             | (Answer::Line(_), Request::Line(..))
             | (Answer::Found(Found::Nothing | Found::Pending), Request::Line(..))
             | (Answer::Found(_), Request::Lookup(_) | Request::Find(_)) => true,
@@ -212,7 +214,8 @@ impl Call {
                             | (Rows::Journal(_), Scan::Journal { .. })
                             | (Rows::Statement(_), Scan::Statement { .. })
                             | (Rows::Statement(_), Scan::StatementBetween { .. })
-                            | (Rows::Feed(_), Scan::Feed { .. })
+                            | (Rows::Feed(_), Scan::Feed { .. } | Scan::Keyed { .. })
+                            | (Rows::Names(_), Scan::Name { .. } | Scan::Names { .. })
                             | (Rows::Postings(_), Scan::Postings { .. })
                             | (Rows::Holds(_), Scan::Holds { .. })
                             | (Rows::Draws(_), Scan::Draws { .. })
@@ -265,6 +268,9 @@ impl Asking {
             _ if request.asks_every_group() => Query::Newest(round),
             Request::Open { terms, wallets } => {
                 Query::Open { terms: *terms, wallets: wallets.clone() }
+            }
+            Request::OpenNamed { terms, wallets } => {
+                Query::OpenNamed { terms: *terms, wallets: wallets.clone() }
             }
             Request::Transfer(transfer) if is_hasty => Query::HastyTransfer(transfer.clone()),
             Request::Transfer(transfer) => Query::Transfer(transfer.clone()),

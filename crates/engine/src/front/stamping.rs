@@ -128,7 +128,9 @@ impl Front {
         if parts == 0 {
             let reply = match call.request {
                 Request::Now => None,
-                Request::Open { .. } => Some(Reply::Opened { timestamp: stamp, created: 0 }),
+                Request::Open { .. } | Request::OpenNamed { .. } => {
+                    Some(Reply::Opened { timestamp: stamp, created: 0 })
+                }
                 Request::Wallets { .. } => Some(Reply::Wallets(vec![])),
                 Request::Settled { .. } => {
                     Some(Reply::Settled { timestamp: stamp, balances: vec![] })

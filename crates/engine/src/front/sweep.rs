@@ -1,6 +1,6 @@
 //! Every few milliseconds the front sends again what is due, and fails what has taken too long.
 
-use meridian_model::{Failure, Refusal, Reply, Request};
+use meridian_model::{Failure, Refusal, Reply};
 use meridian_protocol::timing;
 use meridian_protocol::wire::CallId;
 use meridian_time::{Monotonic, Timestamp};
@@ -83,7 +83,7 @@ pub struct Life {
 
 impl Life {
     fn of(&Call { arrived, deadline, ref stage, ref request, .. }: &Call) -> Self {
-        let writes = matches!(request, Request::Transfer(_) | Request::Open { .. });
+        let writes = request.writes();
         Self { arrived, deadline, is_stamping: matches!(stage, Stage::Stamping), writes }
     }
 }

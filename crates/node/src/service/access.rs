@@ -149,6 +149,7 @@ impl Permit {
             Request::Transfer(transfer) => transfer,
             Request::Now
             | Request::Open { .. }
+            | Request::OpenNamed { .. }
             | Request::Lookup(_)
             | Request::Find(_)
             | Request::Line(..)

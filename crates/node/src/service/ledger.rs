@@ -114,6 +114,7 @@ impl pb::ledger_server::Ledger for Ledger {
             overdraft_limit,
             ranges,
             wallets,
+            names,
             ..
         } = call.get_ref();
         let first = ranges.first().map(|it| it.first).or(wallets.first().copied());
@@ -122,6 +123,7 @@ impl pb::ledger_server::Ledger for Ledger {
             first,
             ranges,
             singles,
+            names = names.len(),
             currency,
             opening_balance,
             overdraft_limit,
@@ -133,6 +135,9 @@ impl pb::ledger_server::Ledger for Ledger {
         let wallets_max = topology.wallets_max(self.node.id, self.node.wallets_max);
         let opened = match call.get_ref().job_wallets > wallets_max {
             true => Err(status_of(Invalid::LedgerFull { wallets_max })),
+            false if !call.get_ref().names.is_empty() => {
+                super::names::open(&self.node.lanes, topology.sharding, call.into_inner()).await
+            }
             false => {
                 open_wallets(&self.node.lanes, &place, topology.sharding, call.into_inner()).await
             }
@@ -207,6 +212,25 @@ impl pb::ledger_server::Ledger for Ledger {
         let snapshot = Snapshot::pick(caller(&call), Deadline::of(&call), read).await?;
         let sharding = self.node.cluster.load().sharding();
         snapshot.holds(sharding, wallet, after).await.map(Response::new)
+    }
+
+    async fn find(&self, call: Call<pb::FindRequest>) -> Answer<pb::FindReply> {
+        let (sharding, left) = (self.node.cluster.load().sharding(), Deadline::of(&call));
+        super::find::find(caller(&call), left, sharding, call.into_inner()).await.map(Response::new)
+    }
+
+    async fn resolve(&self, call: Call<pb::ResolveRequest>) -> Answer<pb::NamesReply> {
+        let (sharding, left) = (self.node.cluster.load().sharding(), Deadline::of(&call));
+        let resolved = super::names::resolve(caller(&call), left, sharding, call.into_inner());
+        resolved.await.map(Response::new)
+    }
+
+    async fn names(&self, call: Call<pb::NamesRequest>) -> Answer<pb::NamesReply> {
+        let pb::NamesRequest { at, from, seen } = *call.get_ref();
+        let read = pb::BalancesRequest { wallets: vec![], at, seen };
+        let snapshot = Snapshot::pick(caller(&call), Deadline::of(&call), read).await?;
+        let sharding = self.node.cluster.load().sharding();
+        super::names::page(snapshot, sharding, from).await.map(Response::new)
     }
 
     async fn exchange(&self, call: Call<Streaming<pb::Batch>>) -> Answer<Exchange> {

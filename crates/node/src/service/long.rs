@@ -378,9 +378,7 @@ impl LongRead {
         // Only a scan's last page is not full, though declines may leave another without commits.
         if let Some(had) = had.filter(|_| page.next.is_none()) {
             had(match &page.rows {
-                Rows::Journal(all) => {
-                    all.iter().map(|it| journal_rows(it.transfer.legs.len())).sum()
-                }
+                Rows::Journal(all) => all.iter().map(|it| it.transfer.rows()).sum(),
                 Rows::Balances(all) => journal_rows(all.len()),
                 Rows::Postings(all) => journal_rows(all.len()),
                 _ => 0,

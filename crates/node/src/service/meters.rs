@@ -251,7 +251,7 @@ impl Caller {
     pub async fn ask_within(&self, request: Request, deadline: Deadline, seen: i64) -> Reply {
         let (kind, lane) = (self.sorter()(&request), self.meters.lanes.of_request(&request));
         let at_door = match request {
-            Request::Open { .. } => None,
+            Request::Open { .. } | Request::OpenNamed { .. } => None,
             Request::Transfer(_) => Some(Kind::Write),
             _ => Some(Kind::Read),
         };

@@ -49,7 +49,7 @@ pub async fn open_wallets(
         // It has read nothing, so no group need confirm its timestamp.
         let now = meridian_model::ReadAt::Stale(meridian_time::Span::ZERO);
         let timestamp = pick_timestamp(lanes, None, None, now).await?.as_nanos();
-        return Ok(pb::OpenWalletsReply { timestamp, created: 0 });
+        return Ok(pb::OpenWalletsReply { timestamp, ..Default::default() });
     }
     let count = requests.len();
     let at_once = (WALLETS_UNDER_WAY * count / wallets).min(REQUESTS_UNDER_WAY_MAX);

@@ -4,8 +4,8 @@
 use meridian_api::pb;
 use meridian_model::limits::{PAGE_ROWS, SMALL_READ_WALLETS};
 use meridian_model::{
-    Found, Identity, LEGS_MAX, Position, ReadAt, Reply, Request, Rows, Scan, Sharding, Verdict,
-    WalletId,
+    Found, GroupId, Identity, LEGS_MAX, Page, Position, ReadAt, Reply, Request, Rows, Scan,
+    Sharding, Verdict, WalletId,
 };
 use meridian_time::Timestamp;
 use tonic::Status;
@@ -18,7 +18,7 @@ pub struct Snapshot {
     caller: Caller,
     deadline: Deadline,
     seen: i64,
-    at: Timestamp,
+    pub at: Timestamp,
 }
 
 impl Snapshot {
@@ -42,6 +42,13 @@ impl Snapshot {
         self.caller.ask_within(request, self.deadline, self.seen).await
     }
 
+    pub async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
+        match self.ask(Request::Scan { group, at: self.at, scan, limit }).await {
+            Reply::Page(page) => Ok(*page),
+            other => Err(failure(other)),
+        }
+    }
+
     pub async fn wallets(&self, wallets: &[WalletId]) -> Result<pb::WalletsReply, Status> {
         let wallets = wallets.iter().copied().collect();
         match self.ask(Request::Wallets { wallets, at: self.at }).await {
@@ -61,11 +68,7 @@ impl Snapshot {
     ) -> Result<pb::HoldsReply, Status> {
         let after = after.map_or(Ok(Position::end_of(Timestamp::ZERO)), Position::try_from)?;
         let (group, scan) = (sharding.group_of(wallet), Scan::Holds { wallet, after });
-        let page =
-            match self.ask(Request::Scan { group, at: self.at, scan, limit: PAGE_ROWS }).await {
-                Reply::Page(page) => *page,
-                other => return Err(failure(other)),
-            };
+        let page = self.page(group, scan, PAGE_ROWS).await?;
         let Rows::Holds(holds) = page.rows else { panic!("a page of holds has other rows") };
         let next = match page.next {
             Some(Scan::Holds { after, .. }) => Some(after.into()),

@@ -7,11 +7,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::limits::journal_rows;
 use meridian_model::packing::put_content;
 use meridian_model::{
-    Commit, GroupId, Identity, NodeId, Outcome, Position, Reason, Scan, StatementLine, Terms,
-    Total, Transfer, Verdict, WalletId,
+    Commit, GroupId, Identity, NamedWallet, NodeId, Outcome, Position, Reason, Scan, StatementLine,
+    Terms, Total, Transfer, Verdict, WalletId,
 };
 use meridian_time::{Span, Timestamp};
 pub use raft::eraftpb::Entry;
@@ -143,6 +142,8 @@ pub enum Read<'a> {
     Page(Scan, Timestamp, u32),
     /// The first so many.
     Tallies(&'a TallyRange, usize),
+    /// The names of those of an opening's wallets that exist.
+    Names(&'a [WalletId], &'a [NamedWallet]),
 }
 
 /// Why a replica is out of service.
@@ -188,7 +189,7 @@ impl JournalPage {
         let mut rows = 0;
         decisions.truncate(limit);
         let last = decisions.iter().position(|(_, decision)| {
-            rows += journal_rows(decision.transfer.legs.len());
+            rows += decision.transfer.rows();
             rows >= limit
         });
         last.inspect(|last| decisions.truncate(last + 1));
@@ -327,7 +328,7 @@ pub trait Book {
         are_new.extend(identities.iter().map(is_new));
     }
     /// The first decisions above `after` and at or below `until`, up to the one with which their
-    /// [`journal_rows`] reach `limit`.
+    /// [rows](Transfer::rows) reach `limit`.
     fn journal(
         &self,
         after: Position,

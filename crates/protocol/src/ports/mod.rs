@@ -13,6 +13,7 @@ mod digest;
 mod disk;
 mod hold_sums;
 mod incarnations;
+pub mod labels;
 mod nonces;
 mod proved_past;
 mod status;

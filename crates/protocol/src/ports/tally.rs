@@ -57,17 +57,17 @@ const MAX_BALANCE: u64 = 60 << 32;
 const DEBIT_LIMIT: u64 = 61 << 32;
 const AMENDED: [u64; 4] = [LIMIT, STATUS, MAX_BALANCE, DEBIT_LIMIT];
 
-const EVER: Timestamp = Timestamp::from_nanos(i64::MIN);
+pub(super) const EVER: Timestamp = Timestamp::from_nanos(i64::MIN);
 
-fn word(timestamp: Timestamp) -> u64 {
+pub(super) fn word(timestamp: Timestamp) -> u64 {
     (timestamp.as_nanos() ^ i64::MIN) as u64
 }
 
-fn timestamp(word: u64) -> Timestamp {
+pub(super) fn timestamp(word: u64) -> Timestamp {
     Timestamp::from_nanos(word as i64 ^ i64::MIN)
 }
 
-fn identity(owner: u64, high: u64, low: u64) -> Identity {
+pub(super) fn identity(owner: u64, high: u64, low: u64) -> Identity {
     Identity { owner, id: u128::from(high) << 64 | u128::from(low) }
 }
 
@@ -76,7 +76,7 @@ fn padded(words: &[u64], padding: u64) -> TallyKey {
 }
 
 /// Not above any key that starts with these words.
-fn first(words: &[u64]) -> TallyKey {
+pub(super) fn first(words: &[u64]) -> TallyKey {
     padded(words, 0)
 }
 
@@ -237,6 +237,11 @@ impl TallyRange {
         Self { keys: start..beyond(&start[..1]), after }
     }
 
+    /// Whether a file may have any of it, if no posting or decision in that is above `newest`. One with only openings has names.
+    pub fn may_reach(&self, newest: Timestamp) -> bool {
+        newest > self.after || self.after == EVER
+    }
+
     /// Reads of one kind tend to follow each other through the keys.
     pub fn kind(&self) -> u64 {
         kind_of_tally(&self.keys.start)
@@ -259,7 +264,7 @@ impl TallyRange {
     }
 
     /// The keys that share so many words with `key`. For those that use every word, `beyond` would leave out the last.
-    fn alike(key: TallyKey, words: usize) -> Self {
+    pub(super) fn alike(key: TallyKey, words: usize) -> Self {
         let (start, mut end) = (first(&key[..words]), first(&key[..words]));
         for word in end[..words].iter_mut().rev() {
             *word = word.wrapping_add(1);

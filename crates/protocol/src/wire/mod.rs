@@ -410,6 +410,10 @@ pub enum Query {
     /// A lookup that is answered [`Answer::Line`] if it finds an outcome.
     Line(Identity, WalletId),
     Slice(Slice),
+    OpenNamed {
+        terms: Terms,
+        wallets: Vec<meridian_model::NamedWallet>,
+    },
 }
 
 impl Query {

@@ -5,8 +5,8 @@
 
 use meridian_model::section::SECTION_ROWS_MAX;
 use meridian_model::{
-    Action, GroupId, GroupPlan, Identity, LEGS_MAX, Leg, OPEN_WALLETS_MAX, Operation, Plan,
-    READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Sharding, Transfer, WalletId,
+    Action, GroupId, GroupPlan, Identity, LEGS_MAX, Leg, NamedWallet, OPEN_WALLETS_MAX, Operation,
+    Plan, READ_WALLETS_MAX, Sharding, Transfer, WalletId,
 };
 use meridian_time::Timestamp;
 
@@ -172,6 +172,10 @@ impl Recipient {
             Query::Open { terms, wallets } => {
                 terms.check().is_ok() && holds_all(wallets, OPEN_WALLETS_MAX)
             }
+            Query::OpenNamed { terms, wallets } => {
+                terms.check().and(NamedWallet::check_all(wallets)).is_ok()
+                    && wallets.iter().all(|it| self.holds(it.wallet))
+            }
             Query::Lookup(identity) | Query::Line(identity, _) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
             Query::Slice(Slice { how, wallets, places }) => {
@@ -247,18 +251,18 @@ fn is_planned(transfer: &Transfer) -> bool {
 
 #[cold]
 fn request_of(transfer: &Transfer, operation: &Operation) -> Option<Transfer> {
-    let (Identity { owner, id }, reference) = (transfer.identity, transfer.reference.clone());
-    Transfer::of_kind(id, Some(owner), operation.kind.clone(), operation.deadline, reference).ok()
+    let (Identity { owner, id }, memo) = (transfer.identity, transfer.memo.clone());
+    Transfer::of_kind(id, Some(owner), operation.kind.clone(), operation.deadline, memo).ok()
 }
 
 /// Whether [`Transfer::new`] or [`Transfer::of_kind`] could have made it.
 #[inline]
-fn is_whole(transfer @ Transfer { identity, legs, reference, .. }: &Transfer) -> bool {
+fn is_whole(transfer @ Transfer { identity, legs, memo, .. }: &Transfer) -> bool {
     if let Some(operation) = &transfer.operation {
         return request_of(transfer, operation).as_ref() == Some(transfer);
     }
     are_in_form(legs)
-        && reference.len() <= REFERENCE_BYTES_MAX
+        && memo.check().is_ok()
         && legs.iter().map(|leg| i128::from(leg.change)).sum::<i128>() == 0
         && legs.iter().any(|leg| leg.change < 0)
         && legs.iter().any(|leg| leg.wallet == identity.owner)

@@ -24,8 +24,8 @@ pub fn is_line_of(
         Kind::Void { .. } => (LineKind::Void, &transfer.legs),
         Kind::Amend { .. } => (LineKind::Terms, &transfer.legs),
     };
-    if (told.kind, told.original, &told.reference)
-        != (kind, asked.kind.original(), &transfer.reference)
+    if (told.kind, told.original, &*told.reference)
+        != (kind, asked.kind.original(), transfer.memo.reference())
     {
         return false;
     } else if decision.outcome.verdict != Verdict::Confirmed {

@@ -21,8 +21,11 @@ pub struct Consumed {
 
 /// A group's feed. Only a decline may be placed above its outcome, and nothing below it.
 pub fn events_of(book: &Contents) -> Result<Vec<Event>, Violation> {
+    let names = super::labels::names_of(book)?;
     let openings = book.accounts.chunk_by(|a, b| a.opened_at == b.opened_at).map(|all| {
-        Event::opened(all[0].opened_at, all[0].terms, all.iter().map(|it| it.wallet).collect())
+        let wallets = all.iter().map(|it| it.wallet);
+        let names = wallets.clone().filter_map(|it| names.get(&it).cloned()).collect();
+        Event::opened_with_names(all[0].opened_at, all[0].terms, wallets.collect(), names)
     });
     let mut events: Vec<_> = openings.collect();
     for &position in &book.filed {

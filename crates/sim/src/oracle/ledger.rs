@@ -43,6 +43,7 @@ pub struct Ledger {
     pub decisions: BTreeMap<Identity, Arc<Decision>>,
     /// The decisions again, by position.
     pub in_order: Vec<Arc<Decision>>,
+    pub names: BTreeMap<WalletId, meridian_model::NamedWallet>,
     /// Each group's feed.
     pub events: Vec<Vec<Event>>,
     /// Holds, refunds and terms.
@@ -88,6 +89,7 @@ impl Ledger {
                 |&account: &Account| (account.wallet, Wallet { account, lines: Vec::new() });
             ledger.wallets.extend(book.accounts.iter().map(wallet));
             book.accounts.iter().for_each(|account| ledger.serial.watch_debits(account.wallet));
+            ledger.names.extend(super::labels::names_of(book)?);
             ledger.decisions.extend(book.decisions.clone());
         }
         let mut in_order: Vec<_> = ledger.decisions.values().cloned().collect();

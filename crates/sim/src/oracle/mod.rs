@@ -7,6 +7,7 @@
 
 mod details;
 mod feed;
+mod labels;
 mod ledger;
 mod log;
 mod outside;

@@ -150,6 +150,7 @@ pub fn check_timing(world: &World) -> Judgement {
 pub fn check(world: &World, ledger: &Ledger) -> Judgement {
     check_timing(world)?;
     super::strong::check(world, Some(ledger))?;
+    super::labels::check_names(world, ledger)?;
     let mut judge = Judge { world, ledger, known: BTreeMap::new(), opened: BTreeMap::new() };
     for call in world.calls() {
         let end = call.end.as_ref().map_or(Timestamp::MAX, |(end, _)| *end);
@@ -180,6 +181,7 @@ pub fn check(world: &World, ledger: &Ledger) -> Judgement {
                     | Rows::Holds(_)
                     | Rows::Draws(_)
                     | Rows::Remainder(_)
+                    | Rows::Names(_)
                     | Rows::Lost(_) => {
                         continue;
                     }
@@ -247,6 +249,15 @@ impl Judge<'_> {
             (_, Reply::Failed(_)) | (Request::Now, Reply::Now(_)) => {}
             (Request::Open { terms, wallets }, &Reply::Opened { timestamp, .. }) => {
                 self.opened(*terms, wallets, timestamp)?;
+                let named = wallets.iter().find_map(|it| self.ledger.names.get(it));
+                require!(named.is_none(), Once, "the ledger has {named:?}");
+            }
+            (Request::OpenNamed { terms, wallets }, &Reply::Opened { timestamp, .. }) => {
+                for asked in wallets {
+                    self.opened(*terms, &[asked.wallet], timestamp)?;
+                    let named = self.ledger.names.get(&asked.wallet);
+                    require!(named == Some(asked), Once, "the ledger has {named:?}");
+                }
             }
             (Request::Transfer(transfer), Reply::Transfer(_) | Reply::Conflict) => {
                 let Some(decision) = self.ledger.decisions.get(&transfer.identity) else {
@@ -306,6 +317,10 @@ impl Judge<'_> {
             (Request::Balances { wallets, at }, Reply::Balances { timestamp, balances }) => {
                 if let ReadAt::Timestamp(asked) = at {
                     require!(asked == timestamp, Whole, "it was read at another timestamp");
+                }
+                if call.request.asks_every_group() {
+                    let was_told = |it| self.known.get(&it).is_some_and(|&told| told < call.start);
+                    self.ledger.check_search(*timestamp, was_told)?;
                 }
                 let balance =
                     |wallet| Some(self.open_at(wallet, *timestamp)?.balance_at(*timestamp));
@@ -369,6 +384,17 @@ impl Judge<'_> {
             },
             (Invalid::OtherTerms { wallet }, Request::Open { terms: asked, .. }) => {
                 terms(wallet).is_some_and(|terms| terms != *asked)
+                    || self.ledger.names.contains_key(&wallet)
+            }
+            (
+                Invalid::OtherTerms { wallet } | Invalid::NameTaken { wallet },
+                Request::OpenNamed { terms: asked_terms, wallets },
+            ) => {
+                let asked = wallets.iter().find(|it| it.wallet == wallet);
+                let has = self.ledger.names.get(&wallet);
+                let is_taken = has.map(|it| &it.name) != asked.map(|it| &it.name);
+                terms(wallet).is_some_and(|terms| (terms, has) != (*asked_terms, asked))
+                    && is_taken == matches!(invalid, Invalid::NameTaken { .. })
             }
             (Invalid::WrongCurrency { wallet, holds, expected }, Request::Transfer(_)) => {
                 holds != expected && terms(wallet).is_some_and(|terms| terms.currency == holds)
@@ -485,6 +511,7 @@ impl Judge<'_> {
             (Rows::Balances(a), Rows::Balances(b), Rows::Balances(all)) => joins(a, b, all, limit),
             (Rows::Journal(a), Rows::Journal(b), Rows::Journal(all)) => joins(a, b, all, limit),
             (Rows::Holds(a), Rows::Holds(b), Rows::Holds(all)) => joins(a, b, all, limit),
+            (Rows::Names(a), Rows::Names(b), Rows::Names(all)) => joins(a, b, all, limit),
             (Rows::Statement(a), Rows::Statement(b), Rows::Statement(all)) => {
                 joins(a, b, all, limit)
             }
@@ -582,6 +609,12 @@ impl Judge<'_> {
                     }
                 }
                 Rows::Postings(rows)
+            }
+            Scan::Keyed { key, after } => self.ledger.keyed(group, key, after, at),
+            Scan::Name { wallet } => self.ledger.named_at([wallet].iter(), at),
+            Scan::Names { from } => {
+                let wallets = self.ledger.groups[group as usize].iter().skip(from as usize);
+                self.ledger.named_at(wallets, at)
             }
             Scan::Draws { .. } | Scan::Lost { .. } => unreachable!("only a backup asks for these"),
             Scan::Remainder { .. } => unreachable!("it has no one timestamp"),

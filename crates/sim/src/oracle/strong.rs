@@ -31,6 +31,9 @@ fn changes(call: &Call) -> Option<(Vec<WalletId>, Timestamp)> {
         (Request::Open { wallets, .. }, Reply::Opened { .. }) => {
             Some((wallets.clone(), Timestamp::ZERO))
         }
+        (Request::OpenNamed { wallets, .. }, Reply::Opened { .. }) => {
+            Some((wallets.iter().map(|it| it.wallet).collect(), Timestamp::ZERO))
+        }
         _ => None,
     }
 }

@@ -123,14 +123,19 @@ impl Clients {
         let Some(job) = self.jobs.get_mut(&id) else { return };
         match (world.calls()[call].reply().expect("the call has ended"), &job.request) {
             (Reply::Failed(failure @ (Failure::Unknown | Failure::Refused(_))), request) => {
-                let writes = matches!(request, Request::Transfer(_) | Request::Open { .. });
-                job.insist |= writes && *failure == Failure::Unknown;
+                job.insist |= request.writes() && *failure == Failure::Unknown;
                 if job.insist || self.dice.percent(60) {
                     let backoff =
                         self.dice.scaled(millis(1), millis(200)) * job.tries.min(10).into();
                     self.due.push(world.now() + backoff, (id, job.tries));
                     return;
                 }
+            }
+            (
+                Reply::Failed(Failure::Invalid(meridian_model::Invalid::NameTaken { .. })),
+                Request::OpenNamed { terms, wallets },
+            ) if let Some(next) = super::labels::at_next_candidate(*terms, &wallets[0]) => {
+                self.submit(world.now(), next, None, false);
             }
             // Some node may not have heard yet, and must not deny it.
             (Reply::Transfer(_), Request::Transfer(transfer))

@@ -11,6 +11,7 @@ mod damage;
 mod dispatchers;
 mod dropping;
 mod forgetting;
+mod labels;
 mod large;
 mod lasting;
 mod load;

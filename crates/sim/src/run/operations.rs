@@ -92,7 +92,7 @@ impl Operations {
         now: Timestamp,
     ) -> Transfer {
         let deadline = self.dice.percent(25).then(|| now + self.dice.scaled(micros(100), secs(1)));
-        let transfer = Transfer::of_kind(id, owner, kind.clone(), deadline, Box::default());
+        let transfer = Transfer::of_kind(id, owner, kind.clone(), deadline, Default::default());
         let transfer = transfer.expect("the legs balance");
         match kind {
             Kind::Hold { legs, .. } => self.holds.push((transfer.identity, legs)),

@@ -12,6 +12,7 @@ use meridian_model::{
 };
 use meridian_time::Timestamp;
 
+use super::labels;
 use super::operations::{Operations, recent};
 use crate::dice::{Dice, micros, millis, secs};
 
@@ -36,6 +37,8 @@ pub struct Workload {
     operations: Operations,
     /// In percent of transfers.
     operations_share: u32,
+    /// For the requests about keys and names, and their share in percent.
+    labels: (Dice, u32),
 }
 
 /// One request for each group that holds any of `wallets`.
@@ -55,7 +58,10 @@ impl Workload {
         let setup = Setup::new(dice.pick(&[3, 5, 8, 24]), dice.pick(&[2, 10, 10, 100]));
         let amount_max = dice.pick(&[2, 6, 12]);
         let mut operations = Operations::new(Dice::new(dice.clone().seed()), amount_max);
+        let mut labels = Dice::new(!dice.clone().seed());
+        let labels_share = labels.pick(&[0, 0, 0, 12]);
         Self {
+            labels: (labels, labels_share),
             euro_wallets: (1..=setup.wallets).collect(),
             amount_max,
             operations_share: operations.dice.pick(&[0, 0, 15, 60]),
@@ -89,6 +95,10 @@ impl Workload {
     }
 
     pub fn next(&mut self, now: Timestamp) -> Request {
+        if self.labels.0.percent(self.labels.1) {
+            let at = self.near(now);
+            return labels::request(&mut self.labels.0, self.sharding, self.sent.len(), at);
+        }
         let (sent, plain) = (self.sent.len(), self.next_plain(now));
         if !self.operations.dice.percent(self.operations_share) {
             return plain;
@@ -137,7 +147,7 @@ impl Workload {
         } else {
             self.operations.instead_of(plain, now)
         };
-        operation.reference = plain.reference.clone();
+        operation.memo = plain.memo.clone();
         *self.sent.last_mut().expect("it was drawn") = operation.clone();
         Request::Transfer(operation)
     }
@@ -233,8 +243,12 @@ impl Workload {
 
         // The history format knows only legs, so nothing else may tell two euro transfers apart.
         let currency = (in_dollars && self.dice.percent(30)).then_some(USD);
-        let reference = if id.is_multiple_of(4) { "rent" } else { "" };
-        let transfer = Transfer::new(id, owner, legs.collect(), currency, reference.into());
+        let memo = match (self.labels.1, in_dollars) {
+            (0, _) => labels::memo_of(id).reference().into(),
+            (_, false) => labels::memo_of(id),
+            (_, true) => labels::memo_of(id + self.labels.0.below(2) as u128),
+        };
+        let transfer = Transfer::new(id, owner, legs.collect(), currency, memo);
         self.sent.push(transfer.expect("the legs balance"));
         self.sent[self.sent.len() - 1].clone()
     }

@@ -9,6 +9,7 @@
 mod archive_scrub;
 mod archiving;
 mod firsts;
+mod labels;
 mod mending;
 mod paging;
 mod readers;

@@ -18,6 +18,7 @@ use meridian_model::{
 use meridian_time::Timestamp;
 use parking_lot::Mutex;
 
+use super::labels::LabelRead;
 use super::{Book, Encoded, Firsts, Past};
 use crate::bucket::is_unavailable;
 use crate::cache::Patience::{self, CacheOnly, ReadAhead, Wait};
@@ -42,6 +43,8 @@ pub enum Missing {
         identity: Identity,
         original: Identity,
     },
+    /// Perhaps beside something else.
+    Labels(LabelRead, Option<Box<Missing>>),
 }
 
 /// The tallies that tell what was held of a wallet, and its terms.
@@ -127,6 +130,10 @@ impl Missing {
                 tallied.into_iter().try_for_each(|slot| read_state(runs, slot, at, marks))
             }
             Self::Tallies(range, limit) => runs.tallies(&range, limit, marks, Wait, |_, _| ()),
+            Self::Labels(labels, rest) => {
+                labels.read(runs, marks, Wait)?;
+                rest.map_or(Ok(()), |rest| rest.read(runs, is_awaited))
+            }
             Self::Draw { identity, original } => {
                 runs.decision(identity, &mut marks.sifter, Wait, || None)?;
                 read_original(runs, original, marks, Wait)
@@ -162,6 +169,19 @@ impl Book {
                 runs.note_interest();
                 let slots = wallets.iter().filter_map(|wallet| self.wallets.find(*wallet));
                 Some(Missing::States(slots.collect(), at))
+            }
+            Read::Names(..) | Read::Page(Scan::Keyed { .. } | Scan::Name { .. }, ..) => {
+                let labels = self.labels_for(read).filter(|_| runs.has_tallies())?;
+                runs.note_interest();
+                labels.read(runs, bookmarks, CacheOnly).err()?;
+                Some(Missing::Labels(labels, None))
+            }
+            Read::Page(scan @ (Scan::Feed { .. } | Scan::Names { .. }), at, limit)
+                if runs.has_tallies()
+                    && let Some(labels) = self.labels_for(read) =>
+            {
+                let rest = self.missing_page(scan, at, limit, (runs, newest));
+                Some(Missing::Labels(labels, rest.map(Box::new)))
             }
             Read::Tallies(range, limit) => {
                 runs.has_tallies().then(|| Missing::Tallies(range.clone(), limit))

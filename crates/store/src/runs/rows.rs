@@ -251,7 +251,7 @@ mod tests {
                     identity,
                     legs,
                     currency,
-                    reference: reference.into(),
+                    memo: reference.into(),
                     operation: None,
                 },
                 outcome: Outcome { verdict, timestamp: Timestamp::MAX, reason },

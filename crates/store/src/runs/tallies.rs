@@ -39,9 +39,9 @@ impl RunArchive {
         patience: Patience,
         mut visit: impl FnMut(&mut Cursor<7>, Source) -> io::Result<()>,
     ) -> io::Result<()> {
-        // Each commit that adds to a tally also posts, so a run's `newest` covers its tallies.
+        // Each commit that adds to a tally also posts or decides, so a run's `newest` covers its tallies.
         let runs = self.runs.iter().enumerate().filter(|it| it.1.stub.is_none());
-        for (number, run) in runs.filter(|it| it.1.summary.newest > range.after) {
+        for (number, run) in runs.filter(|it| range.may_reach(it.1.summary.newest)) {
             let cursor =
                 marks.tallies.entry((number, range.kind())).or_insert_with(|| run.cursor(TALLIES));
             cursor.seek(run.file.source(patience), &row(range.keys.start, i64::MIN))?;

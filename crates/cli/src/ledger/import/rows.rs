@@ -249,7 +249,7 @@ mod tests {
         let rows = with_references(&["\"a\r\nb\rc\"", "\"a \"\"b\"\"\"", "5\" wide", "\"\""]);
         let read = transfers(rows);
         let expected = ["a\r\nb\rc", "a \"b\"", "5\" wide", ""];
-        assert_eq!(Vec::from_iter(read.iter().map(|it| &*it.reference)), expected);
+        assert_eq!(Vec::from_iter(read.iter().map(|it| it.memo.reference())), expected);
     }
 
     #[test]

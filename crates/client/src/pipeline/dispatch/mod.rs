@@ -13,9 +13,7 @@ use std::mem;
 use std::sync::Arc;
 
 use meridian_api::{Malformed, pb};
-use meridian_model::{
-    Failure, Invalid, LEGS_MAX, NodeId, Overload, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Reply,
-};
+use meridian_model::{Failure, Invalid, LEGS_MAX, NodeId, Overload, READ_WALLETS_MAX, Reply};
 use meridian_time::{Monotonic, Span};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -218,9 +216,7 @@ impl<T> Dispatcher<T> {
             Item::Transfer(transfer) if transfer.legs.len() > LEGS_MAX => {
                 Err(Invalid::LegCount { count: transfer.legs.len() as u64 })
             }
-            Item::Transfer(transfer) if transfer.reference.len() > REFERENCE_BYTES_MAX => {
-                Err(Invalid::ReferenceTooLong)
-            }
+            Item::Transfer(transfer) if let Err(invalid) = transfer.memo.check() => Err(invalid),
             Item::Transfer(transfer) => Ok(self.routes.to_write(transfer.identity.owner)),
             Item::Read { wallets, .. } if wallets.len() > READ_WALLETS_MAX => {
                 Err(Invalid::Oversized)

@@ -39,7 +39,9 @@ pub fn window_for(lane: &Lane, request: &Request) -> GroupId {
         | Request::Settled { wallets } => {
             riskiest(lane, wallets.iter().map(|&wallet| sharding.group_of(wallet)))
         }
-        Request::Open { wallets, .. } => wallets.first().map(|&it| sharding.group_of(it)),
+        Request::Open { .. } | Request::OpenNamed { .. } => {
+            request.first_wallet().map(|it| sharding.group_of(it))
+        }
         Request::Lookup(identity) | Request::Find(identity) | Request::Line(identity, _) => {
             Some(sharding.group_of(identity.owner))
         }

@@ -196,7 +196,7 @@ fn no_reference_of_a_wide_transfer_is_refused_or_put_off() {
     let terms = Terms { currency: EUR, opening_balance: 0, overdraft_limit: 0 };
     bank.ask(Request::Open { terms, wallets });
     bank.confirms(limit(payer, 999));
-    let payroll = Transfer { reference: "May".into(), ..bank.request(pay(&changes), None) };
+    let payroll = Transfer { memo: "May".into(), ..bank.request(pay(&changes), None) };
     let identity = payroll.identity;
     bank.ask(Request::Transfer(payroll));
     let calls = [(); 200].map(|()| bank.call(Request::Line(identity, identity.owner)));
