@@ -183,31 +183,39 @@ func (c *Client) OpenWallets(ctx context.Context, first, last uint64, terms Term
 	var opened Opened
 	for job := min(last-first, math.MaxUint64-1) + 1; ; first += walletsPerOpening {
 		end := first + min(last-first, walletsPerOpening-1)
-		open := unary(c, pb.LedgerClient.OpenWallets, &pb.OpenWalletsRequest{
-			Currency: terms.Currency, OpeningBalance: terms.Balance, OverdraftLimit: terms.OverdraftLimit,
-			Ranges: []*pb.WalletRange{{First: first, Last: end}}, JobWallets: job, Seen: c.seen.Load(),
-		})
-		lookUp := unary(c, pb.LedgerClient.Lookup, &pb.LookupRequest{Owner: first, Id: NewID().encode()})
-		// An opening may rightly take seconds, as it also would at a node that is cut off. A lookup tells them apart.
-		try := func(ctx context.Context, n *node) (*pb.OpenWalletsReply, *failure) {
-			short, cancel := context.WithTimeout(ctx, 2*patience)
-			defer cancel()
-			if _, f := lookUp(short, n); f != nil {
-				return nil, unsent(f)
-			}
-			return open(ctx, n)
-		}
-		reply, err := retry(ctx, c, tries{wallet: first, writes: true, isSlow: true}, try)
-		if opened.Timestamp != 0 && (errors.Is(err, ErrRefused) || errors.Is(err, ErrDenied)) {
-			return opened, fmt.Errorf("%w: only some of the wallets are open: %s", ErrUnknown, err.Error())
-		} else if err != nil {
+		request := &pb.OpenWalletsRequest{Ranges: []*pb.WalletRange{{First: first, Last: end}}, JobWallets: job}
+		reply, err := c.open(ctx, first, request, terms, opened.Timestamp == 0)
+		if err != nil {
 			return opened, err
 		}
 		opened = Opened{max(opened.Timestamp, Timestamp(reply.Timestamp)), opened.Created + reply.Created}
-		if c.Observe(opened.Timestamp); end == last {
+		if end == last {
 			return opened, nil
 		}
 	}
+}
+
+// open makes one call of a job, at a node near that wallet.
+func (c *Client) open(ctx context.Context, near uint64, request *pb.OpenWalletsRequest, terms Terms, isFirst bool) (*pb.OpenWalletsReply, error) {
+	request.Currency, request.OpeningBalance, request.OverdraftLimit = terms.Currency, terms.Balance, terms.OverdraftLimit
+	request.Seen = c.seen.Load()
+	open := unary(c, pb.LedgerClient.OpenWallets, request)
+	lookUp := unary(c, pb.LedgerClient.Lookup, &pb.LookupRequest{Owner: near, Id: NewID().encode()})
+	// An opening may rightly take seconds, as it also would at a node that is cut off. A lookup tells them apart.
+	try := func(ctx context.Context, n *node) (*pb.OpenWalletsReply, *failure) {
+		short, cancel := context.WithTimeout(ctx, 2*patience)
+		defer cancel()
+		if _, f := lookUp(short, n); f != nil {
+			return nil, unsent(f)
+		}
+		return open(ctx, n)
+	}
+	reply, err := retry(ctx, c, tries{wallet: near, writes: true, isSlow: true}, try)
+	if !isFirst && (errors.Is(err, ErrRefused) || errors.Is(err, ErrDenied)) {
+		return nil, fmt.Errorf("%w: only some of the wallets are open: %s", ErrUnknown, err.Error())
+	}
+	c.Observe(Timestamp(reply.GetTimestamp()))
+	return reply, err
 }
 
 // Transfer returns no error only if the money has moved. After [ErrUnknown], send the same transfer again.

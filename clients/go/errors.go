@@ -105,7 +105,7 @@ func (n *node) said(word *pb.Failure) *failure {
 	if bad := word.GetInvalid(); bad != nil {
 		f.noEffect = true
 		f.permanent = &InvalidError{strings.TrimPrefix(bad.Kind.String(), "KIND_"), word.Message, bad.Wallet, Timestamp(bad.Timestamp)}
-		if bad.Kind == pb.Invalid_KIND_DEBIT_DENIED || bad.Kind == pb.Invalid_KIND_NOT_PERMITTED {
+		if bad.Kind == pb.Invalid_KIND_DEBIT_DENIED || bad.Kind == pb.Invalid_KIND_READ_DENIED || bad.Kind == pb.Invalid_KIND_NOT_PERMITTED {
 			f.permanent = fmt.Errorf("%w: %s", ErrDenied, word.Message)
 		}
 	}

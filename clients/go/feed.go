@@ -35,6 +35,8 @@ type Event struct {
 type Opening struct {
 	Wallets []uint64
 	Terms   Terms
+	// Names has those of the wallets that have one.
+	Names []NamedWallet
 }
 
 // Feed yields each event once and in order, as it happens. After an error, call it again with the last cursor.
@@ -69,7 +71,7 @@ func decodeEvent(wire *pb.Event) Event {
 	case *pb.Event_Decided_:
 		event.Decided = new(decodeFinal(kind.Decided))
 	case *pb.Event_Opened_:
-		event.Opened = &Opening{kind.Opened.Wallets, Terms{wire.Currency, kind.Opened.OpeningBalance, kind.Opened.OverdraftLimit}}
+		event.Opened = &Opening{kind.Opened.Wallets, Terms{wire.Currency, kind.Opened.OpeningBalance, kind.Opened.OverdraftLimit}, decodeNames(kind.Opened.Names)}
 	case *pb.Event_Complete_:
 		event.Complete = true
 	}

@@ -3,6 +3,7 @@ package meridian
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -36,6 +37,8 @@ type Hold struct {
 	Currencies   map[uint64]string
 	ValidUntil   Timestamp
 	Reference    string
+	Keys         []string
+	Metadata     map[string]string
 }
 
 // A Capture posts held money.
@@ -50,7 +53,9 @@ type Capture struct {
 	ValidUntil Timestamp
 	Reference  string
 	// Owner is one of the wallets in Legs. By default it is the hold's owner.
-	Owner *uint64
+	Owner    *uint64
+	Keys     []string
+	Metadata map[string]string
 }
 
 // A Void frees all that is left of a hold.
@@ -60,7 +65,9 @@ type Void struct {
 	ValidUntil Timestamp
 	Reference  string
 	// Owner is one of the hold's wallets. By default it is the hold's owner.
-	Owner *uint64
+	Owner    *uint64
+	Keys     []string
+	Metadata map[string]string
 }
 
 // An Amendment changes a wallet's terms. The wallet is its owner.
@@ -72,6 +79,8 @@ type Amendment struct {
 	Status         Status
 	ValidUntil     Timestamp
 	Reference      string
+	Keys           []string
+	Metadata       map[string]string
 	MaxBalance     *int64
 	DebitLimit     *DebitLimit
 	RemoveLimit    Limit
@@ -138,8 +147,10 @@ func (c *Client) Apply(ctx context.Context, operation Operation) (Timestamp, err
 		return 0, invalid("LEG_COUNT", "a transfer has 2 to %d legs, not %d", legsMax, legs)
 	case len(wire.Reference) > referenceBytesMax:
 		return 0, invalid("REFERENCE_TOO_LONG", "the reference is longer than %d bytes", referenceBytesMax)
+	case !labelsFit(wire):
+		return 0, invalid("LABELS", "a write may have %d keys and %d entries of metadata, with %d bytes in all", keysMax, metadataMax, labelBytesMax)
 	case err != nil:
-		return 0, invalid("MALFORMED", "the reference or a currency is not UTF-8")
+		return 0, invalid("MALFORMED", "the reference, a key, the metadata or a currency is not UTF-8")
 	case len(encoded) > operationBytesMax:
 		return 0, invalid("CURRENCY_CODE", "a currency is a short code, such as EUR")
 	}
@@ -172,8 +183,8 @@ func ownerOf(named *uint64, legs []Leg) uint64 {
 	}).Wallet
 }
 
-func newOperation(id ID, owner uint64, validUntil Timestamp, reference string) *pb.Operation {
-	wire := &pb.Operation{Id: id.encode(), Owner: &owner, Reference: reference}
+func newOperation(id ID, owner uint64, validUntil Timestamp, reference string, keys []string, metadata map[string]string) *pb.Operation {
+	wire := &pb.Operation{Id: id.encode(), Owner: &owner, Reference: reference, Keys: slices.Clone(keys), Metadata: maps.Clone(metadata)}
 	if validUntil != 0 {
 		wire.ValidUntil = new(int64(validUntil))
 	}
@@ -195,7 +206,7 @@ func decodeIdentity(wire *pb.Identity) Identity {
 }
 
 func (t Transfer) isPlain() bool {
-	return len(t.Currencies) == 0 && t.Refunds == nil && !t.Privileged && t.ValidUntil == 0
+	return len(t.Currencies) == 0 && t.Refunds == nil && !t.Privileged && t.ValidUntil == 0 && len(t.Keys)+len(t.Metadata) == 0
 }
 
 func (t Transfer) encode() *pb.Operation {
@@ -203,13 +214,13 @@ func (t Transfer) encode() *pb.Operation {
 	if t.Refunds != nil {
 		kind.Refunds, t.Owner = t.Refunds.encode(), cmp.Or(t.Owner, &t.Refunds.Owner)
 	}
-	wire := newOperation(t.ID, ownerOf(t.Owner, t.Legs), t.ValidUntil, t.Reference)
+	wire := newOperation(t.ID, ownerOf(t.Owner, t.Legs), t.ValidUntil, t.Reference, t.Keys, t.Metadata)
 	wire.Kind = &pb.Operation_Transfer_{Transfer: kind}
 	return wire
 }
 
 func (h Hold) encode() *pb.Operation {
-	wire := newOperation(h.ID, ownerOf(h.Owner, h.Legs), h.ValidUntil, h.Reference)
+	wire := newOperation(h.ID, ownerOf(h.Owner, h.Legs), h.ValidUntil, h.Reference, h.Keys, h.Metadata)
 	kind := &pb.Operation_Hold{Legs: encodeLegs(h.Legs, h.Currencies, "")}
 	switch {
 	case h.ExpiresAt == 0:
@@ -224,20 +235,20 @@ func (h Hold) encode() *pb.Operation {
 }
 
 func (c Capture) encode() *pb.Operation {
-	wire := newOperation(c.ID, *cmp.Or(c.Owner, &c.Hold.Owner), c.ValidUntil, c.Reference)
+	wire := newOperation(c.ID, *cmp.Or(c.Owner, &c.Hold.Owner), c.ValidUntil, c.Reference, c.Keys, c.Metadata)
 	kind := &pb.Operation_Capture{Legs: encodeLegs(c.Legs, c.Currencies, ""), Hold: c.Hold.encode(), KeepRest: c.KeepRest}
 	wire.Kind = &pb.Operation_Capture_{Capture: kind}
 	return wire
 }
 
 func (v Void) encode() *pb.Operation {
-	wire := newOperation(v.ID, *cmp.Or(v.Owner, &v.Hold.Owner), v.ValidUntil, v.Reference)
+	wire := newOperation(v.ID, *cmp.Or(v.Owner, &v.Hold.Owner), v.ValidUntil, v.Reference, v.Keys, v.Metadata)
 	wire.Kind = &pb.Operation_Void_{Void: &pb.Operation_Void{Hold: v.Hold.encode()}}
 	return wire
 }
 
 func (a Amendment) encode() *pb.Operation {
-	wire, kind := newOperation(a.ID, a.Wallet, a.ValidUntil, a.Reference), &pb.Operation_Amendment{Wallet: a.Wallet}
+	wire, kind := newOperation(a.ID, a.Wallet, a.ValidUntil, a.Reference, a.Keys, a.Metadata), &pb.Operation_Amendment{Wallet: a.Wallet}
 	switch {
 	case count(a.OverdraftLimit != nil)+count(a.Status != 0)+count(a.MaxBalance != nil)+count(a.DebitLimit != nil)+count(a.RemoveLimit != 0) != 1:
 		return wire
@@ -261,6 +272,7 @@ func (a Amendment) encode() *pb.Operation {
 
 func decodeOperation(wire *pb.Operation) Operation {
 	id, until, reference := decodeID(wire.GetId()), Timestamp(wire.GetValidUntil()), wire.GetReference()
+	keys, metadata := wire.GetKeys(), wire.GetMetadata()
 	var legs []Leg
 	currencies := map[uint64]string{}
 	for _, leg := range legsOf(wire) {
@@ -270,20 +282,20 @@ func decodeOperation(wire *pb.Operation) Operation {
 	}
 	switch kind := wire.GetKind().(type) {
 	case *pb.Operation_Transfer_:
-		t := Transfer{id, legs, wire.Owner, "", reference, currencies, nil, kind.Transfer.Privileged, until}
+		t := Transfer{id, legs, wire.Owner, "", reference, currencies, nil, kind.Transfer.Privileged, until, keys, metadata}
 		if kind.Transfer.Refunds != nil {
 			t.Refunds = new(decodeIdentity(kind.Transfer.Refunds))
 		}
 		return t
 	case *pb.Operation_Hold_:
 		at, after := Timestamp(kind.Hold.GetExpiresAt()), time.Duration(kind.Hold.GetExpiresAfterNanos())
-		return Hold{id, legs, wire.Owner, at, after, currencies, until, reference}
+		return Hold{id, legs, wire.Owner, at, after, currencies, until, reference, keys, metadata}
 	case *pb.Operation_Capture_:
-		return Capture{id, decodeIdentity(kind.Capture.Hold), legs, kind.Capture.KeepRest, currencies, until, reference, wire.Owner}
+		return Capture{id, decodeIdentity(kind.Capture.Hold), legs, kind.Capture.KeepRest, currencies, until, reference, wire.Owner, keys, metadata}
 	case *pb.Operation_Void_:
-		return Void{id, decodeIdentity(kind.Void.Hold), until, reference, wire.Owner}
+		return Void{id, decodeIdentity(kind.Void.Hold), until, reference, wire.Owner, keys, metadata}
 	case *pb.Operation_Amendment_:
-		a := Amendment{ID: id, Wallet: kind.Amendment.Wallet, Status: kind.Amendment.GetStatus(), ValidUntil: until, Reference: reference}
+		a := Amendment{ID: id, Wallet: kind.Amendment.Wallet, Status: kind.Amendment.GetStatus(), ValidUntil: until, Reference: reference, Keys: keys, Metadata: metadata}
 		a.DebitLimit, a.RemoveLimit = decodeDebitLimit(kind.Amendment.GetDebitLimit()), kind.Amendment.GetRemoveLimit()
 		switch change := kind.Amendment.Change.(type) {
 		case *pb.Operation_Amendment_OverdraftLimit:

@@ -88,6 +88,10 @@ type Transfer struct {
 	Privileged bool
 	// ValidUntil, unless it is zero, is the last timestamp at which it may commit. Give the same on every try.
 	ValidUntil Timestamp
+	// Keys are what [Client.Find] finds it by, such as "order:17". It may have 16, of up to 128 bytes each.
+	Keys []string
+	// Metadata has at most 32 entries. With the keys they have at most 1,024 bytes.
+	Metadata map[string]string
 }
 
 func decodeTransfer(wire *pb.Transfer) Transfer {
@@ -95,7 +99,7 @@ func decodeTransfer(wire *pb.Transfer) Transfer {
 	for i, leg := range wire.GetLegs() {
 		legs[i] = Leg{leg.Wallet, leg.Change}
 	}
-	return Transfer{ID: decodeID(wire.GetId()), Legs: legs, Owner: new(wire.GetOwner()), Currency: wire.GetCurrency(), Reference: wire.GetReference()}
+	return Transfer{ID: decodeID(wire.GetId()), Legs: legs, Owner: new(wire.GetOwner()), Currency: wire.GetCurrency(), Reference: wire.GetReference(), Keys: wire.GetKeys(), Metadata: wire.GetMetadata()}
 }
 
 // A Result is what [Client.Transfer] would have returned for one of many transfers.

@@ -349,8 +349,10 @@ type Event_Opened struct {
 	Wallets        []uint64               `protobuf:"fixed64,1,rep,packed,name=wallets,proto3" json:"wallets,omitempty"`
 	OpeningBalance int64                  `protobuf:"fixed64,2,opt,name=opening_balance,json=openingBalance,proto3" json:"opening_balance,omitempty"`
 	OverdraftLimit int64                  `protobuf:"fixed64,3,opt,name=overdraft_limit,json=overdraftLimit,proto3" json:"overdraft_limit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those of the wallets that have names.
+	Names         []*NamedWallet `protobuf:"bytes,40,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event_Opened) Reset() {
@@ -402,6 +404,13 @@ func (x *Event_Opened) GetOverdraftLimit() int64 {
 		return x.OverdraftLimit
 	}
 	return 0
+}
+
+func (x *Event_Opened) GetNames() []*NamedWallet {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 // A watermark: nothing more comes at or below its timestamp. An idle feed sends these too.
@@ -457,7 +466,7 @@ const file_meridian_v1_feed_proto_rawDesc = "" +
 	"\x06packed\x18\x06 \x01(\bR\x06packed\x12\x12\n" +
 	"\x04seen\x18\a \x01(\x10R\x04seenB\a\n" +
 	"\x05afterB\b\n" +
-	"\x06_until\"\xb8\x04\n" +
+	"\x06_until\"\xe9\x04\n" +
 	"\x05Event\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x126\n" +
@@ -468,11 +477,12 @@ const file_meridian_v1_feed_proto_rawDesc = "" +
 	"\aDecided\x121\n" +
 	"\btransfer\x18\x01 \x01(\v2\x15.meridian.v1.TransferR\btransfer\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x14.meridian.v1.OutcomeR\aoutcome\x12<\n" +
-	"\toperation\x18\x03 \x01(\v2\x1e.meridian.v1.RecordedOperationR\toperation\x1at\n" +
+	"\toperation\x18\x03 \x01(\v2\x1e.meridian.v1.RecordedOperationR\toperation\x1a\xa4\x01\n" +
 	"\x06Opened\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\x06R\awallets\x12'\n" +
 	"\x0fopening_balance\x18\x02 \x01(\x10R\x0eopeningBalance\x12'\n" +
-	"\x0foverdraft_limit\x18\x03 \x01(\x10R\x0eoverdraftLimit\x1a\n" +
+	"\x0foverdraft_limit\x18\x03 \x01(\x10R\x0eoverdraftLimit\x12.\n" +
+	"\x05names\x18( \x03(\v2\x18.meridian.v1.NamedWalletR\x05names\x1a\n" +
 	"\n" +
 	"\bCompleteB\x06\n" +
 	"\x04kindB)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
@@ -499,6 +509,7 @@ var file_meridian_v1_feed_proto_goTypes = []any{
 	(*Transfer)(nil),          // 5: meridian.v1.Transfer
 	(*Outcome)(nil),           // 6: meridian.v1.Outcome
 	(*RecordedOperation)(nil), // 7: meridian.v1.RecordedOperation
+	(*NamedWallet)(nil),       // 8: meridian.v1.NamedWallet
 }
 var file_meridian_v1_feed_proto_depIdxs = []int32{
 	2, // 0: meridian.v1.Event.decided:type_name -> meridian.v1.Event.Decided
@@ -507,11 +518,12 @@ var file_meridian_v1_feed_proto_depIdxs = []int32{
 	5, // 3: meridian.v1.Event.Decided.transfer:type_name -> meridian.v1.Transfer
 	6, // 4: meridian.v1.Event.Decided.outcome:type_name -> meridian.v1.Outcome
 	7, // 5: meridian.v1.Event.Decided.operation:type_name -> meridian.v1.RecordedOperation
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 6: meridian.v1.Event.Opened.names:type_name -> meridian.v1.NamedWallet
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_feed_proto_init() }

@@ -74,7 +74,7 @@ func (x LookupReply_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LookupReply_State.Descriptor instead.
 func (LookupReply_State) EnumDescriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{7, 0}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type NowRequest struct {
@@ -133,8 +133,14 @@ type OpenWalletsRequest struct {
 	Wallets        []uint64       `protobuf:"fixed64,5,rep,packed,name=wallets,proto3" json:"wallets,omitempty"`
 	// If this call is one of several: how many wallets they name together. A job that could never
 	// fit in the cluster's memory is then refused before it has opened any.
-	JobWallets    uint64 `protobuf:"varint,6,opt,name=job_wallets,json=jobWallets,proto3" json:"job_wallets,omitempty"`
-	Seen          int64  `protobuf:"fixed64,7,opt,name=seen,proto3" json:"seen,omitempty"`
+	JobWallets uint64 `protobuf:"varint,6,opt,name=job_wallets,json=jobWallets,proto3" json:"job_wallets,omitempty"`
+	Seen       int64  `protobuf:"fixed64,7,opt,name=seen,proto3" json:"seen,omitempty"`
+	// In place of `ranges` and `wallets`: at most 1,000 names, each of which gets a wallet of its own. A name has
+	// 1 to 128 bytes, with no comma, no control character, no space at either end and no "@" in front.
+	// One that ends in "~" and a digit has its home in that region.
+	Names []string `protobuf:"bytes,40,rep,name=names,proto3" json:"names,omitempty"`
+	// Of the named wallets, such as "customer". It has at most 32 bytes, and the characters of a name.
+	Class         string `protobuf:"bytes,41,opt,name=class,proto3" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +224,20 @@ func (x *OpenWalletsRequest) GetSeen() int64 {
 	return 0
 }
 
+func (x *OpenWalletsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *OpenWalletsRequest) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
 // Both ends are included.
 type WalletRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -276,7 +296,9 @@ type OpenWalletsReply struct {
 	// All the wallets exist from this timestamp on.
 	Timestamp int64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// How many of them this call created.
-	Created       uint64 `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	Created uint64 `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	// The wallet of each of `names`, in the order asked.
+	Wallets       []uint64 `protobuf:"fixed64,40,rep,packed,name=wallets,proto3" json:"wallets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +347,331 @@ func (x *OpenWalletsReply) GetCreated() uint64 {
 	return 0
 }
 
+func (x *OpenWalletsReply) GetWallets() []uint64 {
+	if x != nil {
+		return x.Wallets
+	}
+	return nil
+}
+
+type ResolveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000 in these two together.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Wallets       []uint64 `protobuf:"fixed64,2,rep,packed,name=wallets,proto3" json:"wallets,omitempty"`
+	Seen          int64    `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveRequest) Reset() {
+	*x = ResolveRequest{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveRequest) ProtoMessage() {}
+
+func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
+func (*ResolveRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ResolveRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetWallets() []uint64 {
+	if x != nil {
+		return x.Wallets
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
+type NamesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a later page, the first one's timestamp.
+	At *ReadAt `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	// The `next` of the page before.
+	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Seen          int64  `protobuf:"fixed64,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamesRequest) Reset() {
+	*x = NamesRequest{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamesRequest) ProtoMessage() {}
+
+func (x *NamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamesRequest.ProtoReflect.Descriptor instead.
+func (*NamesRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NamesRequest) GetAt() *ReadAt {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *NamesRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *NamesRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
+type NamesReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// `Resolve` leaves out a name that had no wallet when the call began, and a wallet that had no name.
+	Wallets []*NamedWallet `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
+	// These two are only from `Names`. `next` is left out of the last page only. Any page may be short or empty.
+	Timestamp     *int64  `protobuf:"fixed64,2,opt,name=timestamp,proto3,oneof" json:"timestamp,omitempty"`
+	Next          *uint64 `protobuf:"varint,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamesReply) Reset() {
+	*x = NamesReply{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamesReply) ProtoMessage() {}
+
+func (x *NamesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamesReply.ProtoReflect.Descriptor instead.
+func (*NamesReply) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NamesReply) GetWallets() []*NamedWallet {
+	if x != nil {
+		return x.Wallets
+	}
+	return nil
+}
+
+func (x *NamesReply) GetTimestamp() int64 {
+	if x != nil && x.Timestamp != nil {
+		return *x.Timestamp
+	}
+	return 0
+}
+
+func (x *NamesReply) GetNext() uint64 {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return 0
+}
+
+type FindRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// For a later page, the first one's timestamp.
+	At *ReadAt `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	// The `next` of the page before.
+	After         *Position `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Seen          int64     `protobuf:"fixed64,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRequest) Reset() {
+	*x = FindRequest{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRequest) ProtoMessage() {}
+
+func (x *FindRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
+func (*FindRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FindRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *FindRequest) GetAt() *ReadAt {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *FindRequest) GetAfter() *Position {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *FindRequest) GetSeen() int64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
+type FindReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The pages have every operation with the key whose place in the feed is at or below this. No other ever will be.
+	Timestamp int64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Oldest first.
+	Found []*Event_Decided `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
+	// Left out of the last page only. Any page may be short or empty.
+	Next          *Position `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindReply) Reset() {
+	*x = FindReply{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindReply) ProtoMessage() {}
+
+func (x *FindReply) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindReply.ProtoReflect.Descriptor instead.
+func (*FindReply) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindReply) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *FindReply) GetFound() []*Event_Decided {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *FindReply) GetNext() *Position {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 type TransferReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Result:
@@ -338,7 +685,7 @@ type TransferReply struct {
 
 func (x *TransferReply) Reset() {
 	*x = TransferReply{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[4]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +697,7 @@ func (x *TransferReply) String() string {
 func (*TransferReply) ProtoMessage() {}
 
 func (x *TransferReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[4]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +710,7 @@ func (x *TransferReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferReply.ProtoReflect.Descriptor instead.
 func (*TransferReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransferReply) GetResult() isTransferReply_Result {
@@ -416,7 +763,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[5]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +775,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[5]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +788,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 type LookupRequest struct {
@@ -457,7 +804,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[6]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +816,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[6]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +829,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LookupRequest) GetOwner() uint64 {
@@ -531,7 +878,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[7]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +890,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[7]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +903,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LookupReply) GetState() LookupReply_State {
@@ -613,7 +960,7 @@ type BalancesRequest struct {
 
 func (x *BalancesRequest) Reset() {
 	*x = BalancesRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[8]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +972,7 @@ func (x *BalancesRequest) String() string {
 func (*BalancesRequest) ProtoMessage() {}
 
 func (x *BalancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[8]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +985,7 @@ func (x *BalancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalancesRequest.ProtoReflect.Descriptor instead.
 func (*BalancesRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BalancesRequest) GetWallets() []uint64 {
@@ -673,7 +1020,7 @@ type BalancesReply struct {
 
 func (x *BalancesReply) Reset() {
 	*x = BalancesReply{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[9]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +1032,7 @@ func (x *BalancesReply) String() string {
 func (*BalancesReply) ProtoMessage() {}
 
 func (x *BalancesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[9]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +1045,7 @@ func (x *BalancesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalancesReply.ProtoReflect.Descriptor instead.
 func (*BalancesReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BalancesReply) GetTimestamp() int64 {
@@ -726,7 +1073,7 @@ type SettledBalancesRequest struct {
 
 func (x *SettledBalancesRequest) Reset() {
 	*x = SettledBalancesRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +1085,7 @@ func (x *SettledBalancesRequest) String() string {
 func (*SettledBalancesRequest) ProtoMessage() {}
 
 func (x *SettledBalancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +1098,7 @@ func (x *SettledBalancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledBalancesRequest.ProtoReflect.Descriptor instead.
 func (*SettledBalancesRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SettledBalancesRequest) GetWallets() []uint64 {
@@ -779,7 +1126,7 @@ type SettledBalancesReply struct {
 
 func (x *SettledBalancesReply) Reset() {
 	*x = SettledBalancesReply{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +1138,7 @@ func (x *SettledBalancesReply) String() string {
 func (*SettledBalancesReply) ProtoMessage() {}
 
 func (x *SettledBalancesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[11]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +1151,7 @@ func (x *SettledBalancesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledBalancesReply.ProtoReflect.Descriptor instead.
 func (*SettledBalancesReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SettledBalancesReply) GetTimestamp() int64 {
@@ -834,7 +1181,7 @@ type SettledBalance struct {
 
 func (x *SettledBalance) Reset() {
 	*x = SettledBalance{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +1193,7 @@ func (x *SettledBalance) String() string {
 func (*SettledBalance) ProtoMessage() {}
 
 func (x *SettledBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[12]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +1206,7 @@ func (x *SettledBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledBalance.ProtoReflect.Descriptor instead.
 func (*SettledBalance) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SettledBalance) GetBalance() int64 {
@@ -895,7 +1242,8 @@ type Batch struct {
 	// When it was sent, by any steady count of microseconds that lasts as long as the stream, or zero.
 	// From it the node learns how long the batch lay in sockets, and takes that off `millis_left`.
 	SentMicros uint64 `protobuf:"fixed64,4,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
-	// At most 4,096, with 16,384 legs among them. They are answered as transfers are.
+	// At most 4,096, with 16,384 legs among them, and 65,536 keys and entries of metadata. They are answered as
+	// transfers are. A transfer that has keys or metadata goes here.
 	Operations    []*BatchedOperation `protobuf:"bytes,5,rep,name=operations,proto3" json:"operations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -903,7 +1251,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1263,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[13]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1276,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Batch) GetTransfers() *TransferColumns {
@@ -978,7 +1326,7 @@ type BatchedOperation struct {
 
 func (x *BatchedOperation) Reset() {
 	*x = BatchedOperation{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1338,7 @@ func (x *BatchedOperation) String() string {
 func (*BatchedOperation) ProtoMessage() {}
 
 func (x *BatchedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[14]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1351,7 @@ func (x *BatchedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchedOperation.ProtoReflect.Descriptor instead.
 func (*BatchedOperation) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BatchedOperation) GetTag() uint64 {
@@ -1052,7 +1400,7 @@ type TransferColumns struct {
 
 func (x *TransferColumns) Reset() {
 	*x = TransferColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1412,7 @@ func (x *TransferColumns) String() string {
 func (*TransferColumns) ProtoMessage() {}
 
 func (x *TransferColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[15]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1425,7 @@ func (x *TransferColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferColumns.ProtoReflect.Descriptor instead.
 func (*TransferColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransferColumns) GetTags() []uint64 {
@@ -1176,7 +1524,7 @@ type ReadColumns struct {
 
 func (x *ReadColumns) Reset() {
 	*x = ReadColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1536,7 @@ func (x *ReadColumns) String() string {
 func (*ReadColumns) ProtoMessage() {}
 
 func (x *ReadColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[16]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1549,7 @@ func (x *ReadColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadColumns.ProtoReflect.Descriptor instead.
 func (*ReadColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadColumns) GetTags() []uint64 {
@@ -1270,7 +1618,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1630,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[17]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1643,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Answers) GetConfirmed() *ConfirmedColumns {
@@ -1350,7 +1698,7 @@ type ConfirmedColumns struct {
 
 func (x *ConfirmedColumns) Reset() {
 	*x = ConfirmedColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1710,7 @@ func (x *ConfirmedColumns) String() string {
 func (*ConfirmedColumns) ProtoMessage() {}
 
 func (x *ConfirmedColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[18]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1723,7 @@ func (x *ConfirmedColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedColumns.ProtoReflect.Descriptor instead.
 func (*ConfirmedColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConfirmedColumns) GetTags() []uint64 {
@@ -1405,7 +1753,7 @@ type DeclinedColumns struct {
 
 func (x *DeclinedColumns) Reset() {
 	*x = DeclinedColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1765,7 @@ func (x *DeclinedColumns) String() string {
 func (*DeclinedColumns) ProtoMessage() {}
 
 func (x *DeclinedColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[19]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1778,7 @@ func (x *DeclinedColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclinedColumns.ProtoReflect.Descriptor instead.
 func (*DeclinedColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeclinedColumns) GetTags() []uint64 {
@@ -1474,7 +1822,7 @@ type BalanceColumns struct {
 
 func (x *BalanceColumns) Reset() {
 	*x = BalanceColumns{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1834,7 @@ func (x *BalanceColumns) String() string {
 func (*BalanceColumns) ProtoMessage() {}
 
 func (x *BalanceColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[20]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1847,7 @@ func (x *BalanceColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceColumns.ProtoReflect.Descriptor instead.
 func (*BalanceColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BalanceColumns) GetTags() []uint64 {
@@ -1541,7 +1889,7 @@ type FailedItems struct {
 
 func (x *FailedItems) Reset() {
 	*x = FailedItems{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1901,7 @@ func (x *FailedItems) String() string {
 func (*FailedItems) ProtoMessage() {}
 
 func (x *FailedItems) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[21]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1914,7 @@ func (x *FailedItems) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedItems.ProtoReflect.Descriptor instead.
 func (*FailedItems) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FailedItems) GetTags() []uint64 {
@@ -1594,7 +1942,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1954,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[22]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1967,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RoutesRequest) GetMembersFromEpoch() uint32 {
@@ -1646,7 +1994,7 @@ type RoutesReply struct {
 
 func (x *RoutesReply) Reset() {
 	*x = RoutesReply{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +2006,7 @@ func (x *RoutesReply) String() string {
 func (*RoutesReply) ProtoMessage() {}
 
 func (x *RoutesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[23]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +2019,7 @@ func (x *RoutesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesReply.ProtoReflect.Descriptor instead.
 func (*RoutesReply) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RoutesReply) GetGroups() []uint32 {
@@ -1727,7 +2075,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +2087,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[24]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +2100,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Members) GetClusterId() string {
@@ -1811,7 +2159,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +2171,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[25]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +2184,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Member) GetName() string {
@@ -1888,7 +2236,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2248,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[26]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2261,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Period) GetAfter() isPeriod_After {
@@ -1999,7 +2347,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2359,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[27]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2372,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *End) GetRows() uint64 {
@@ -2052,7 +2400,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2412,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[28]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2425,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StatementRequest) GetWallet() uint64 {
@@ -2142,7 +2490,7 @@ type StatementPart struct {
 
 func (x *StatementPart) Reset() {
 	*x = StatementPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2502,7 @@ func (x *StatementPart) String() string {
 func (*StatementPart) ProtoMessage() {}
 
 func (x *StatementPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[29]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2515,7 @@ func (x *StatementPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPart.ProtoReflect.Descriptor instead.
 func (*StatementPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StatementPart) GetTimestamp() int64 {
@@ -2215,7 +2563,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2575,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[30]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2588,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StatementLine) GetPosition() *Position {
@@ -2295,7 +2643,7 @@ type JournalRequest struct {
 
 func (x *JournalRequest) Reset() {
 	*x = JournalRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2655,7 @@ func (x *JournalRequest) String() string {
 func (*JournalRequest) ProtoMessage() {}
 
 func (x *JournalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[31]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2668,7 @@ func (x *JournalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalRequest.ProtoReflect.Descriptor instead.
 func (*JournalRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *JournalRequest) GetPeriod() *Period {
@@ -2350,7 +2698,7 @@ type JournalPart struct {
 
 func (x *JournalPart) Reset() {
 	*x = JournalPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2710,7 @@ func (x *JournalPart) String() string {
 func (*JournalPart) ProtoMessage() {}
 
 func (x *JournalPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[32]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2723,7 @@ func (x *JournalPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalPart.ProtoReflect.Descriptor instead.
 func (*JournalPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *JournalPart) GetTimestamp() int64 {
@@ -2421,7 +2769,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2781,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[33]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2794,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Commit) GetTimestamp() int64 {
@@ -2494,7 +2842,7 @@ type FeedPart struct {
 
 func (x *FeedPart) Reset() {
 	*x = FeedPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2854,7 @@ func (x *FeedPart) String() string {
 func (*FeedPart) ProtoMessage() {}
 
 func (x *FeedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[34]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2867,7 @@ func (x *FeedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPart.ProtoReflect.Descriptor instead.
 func (*FeedPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FeedPart) GetTimestamp() int64 {
@@ -2577,7 +2925,7 @@ type PostingsPart struct {
 
 func (x *PostingsPart) Reset() {
 	*x = PostingsPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2937,7 @@ func (x *PostingsPart) String() string {
 func (*PostingsPart) ProtoMessage() {}
 
 func (x *PostingsPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[35]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2950,7 @@ func (x *PostingsPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingsPart.ProtoReflect.Descriptor instead.
 func (*PostingsPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PostingsPart) GetTimestamp() int64 {
@@ -2645,7 +2993,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +3005,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[36]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +3018,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AuditRequest) GetAt() *ReadAt {
@@ -2710,7 +3058,7 @@ type AuditPart struct {
 
 func (x *AuditPart) Reset() {
 	*x = AuditPart{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +3070,7 @@ func (x *AuditPart) String() string {
 func (*AuditPart) ProtoMessage() {}
 
 func (x *AuditPart) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[37]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +3083,7 @@ func (x *AuditPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPart.ProtoReflect.Descriptor instead.
 func (*AuditPart) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AuditPart) GetTimestamp() int64 {
@@ -2787,7 +3135,7 @@ type BalanceRun struct {
 
 func (x *BalanceRun) Reset() {
 	*x = BalanceRun{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[38]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +3147,7 @@ func (x *BalanceRun) String() string {
 func (*BalanceRun) ProtoMessage() {}
 
 func (x *BalanceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[38]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +3160,7 @@ func (x *BalanceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceRun.ProtoReflect.Descriptor instead.
 func (*BalanceRun) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BalanceRun) GetCurrency() string {
@@ -2861,7 +3209,7 @@ type Total struct {
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[39]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3221,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[39]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3234,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Total) GetCurrency() string {
@@ -2942,7 +3290,7 @@ type PostingsPart_Posting struct {
 
 func (x *PostingsPart_Posting) Reset() {
 	*x = PostingsPart_Posting{}
-	mi := &file_meridian_v1_ledger_proto_msgTypes[40]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3302,7 @@ func (x *PostingsPart_Posting) String() string {
 func (*PostingsPart_Posting) ProtoMessage() {}
 
 func (x *PostingsPart_Posting) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_ledger_proto_msgTypes[40]
+	mi := &file_meridian_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3315,7 @@ func (x *PostingsPart_Posting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingsPart_Posting.ProtoReflect.Descriptor instead.
 func (*PostingsPart_Posting) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{35, 0}
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *PostingsPart_Posting) GetWallet() uint64 {
@@ -2998,7 +3346,7 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x16meridian/v1/feed.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x17meridian/v1/types.proto\" \n" +
 	"\n" +
 	"NowRequest\x12\x12\n" +
-	"\x04seen\x18\x01 \x01(\x10R\x04seen\"\x83\x02\n" +
+	"\x04seen\x18\x01 \x01(\x10R\x04seen\"\xaf\x02\n" +
 	"\x12OpenWalletsRequest\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12'\n" +
 	"\x0fopening_balance\x18\x02 \x01(\x10R\x0eopeningBalance\x12'\n" +
@@ -3007,13 +3355,41 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\awallets\x18\x05 \x03(\x06R\awallets\x12\x1f\n" +
 	"\vjob_wallets\x18\x06 \x01(\x04R\n" +
 	"jobWallets\x12\x12\n" +
-	"\x04seen\x18\a \x01(\x10R\x04seen\"7\n" +
+	"\x04seen\x18\a \x01(\x10R\x04seen\x12\x14\n" +
+	"\x05names\x18( \x03(\tR\x05names\x12\x14\n" +
+	"\x05class\x18) \x01(\tR\x05class\"7\n" +
 	"\vWalletRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x06R\x04last\"J\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"d\n" +
 	"\x10OpenWalletsReply\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\x04R\acreated\"\x80\x01\n" +
+	"\acreated\x18\x02 \x01(\x04R\acreated\x12\x18\n" +
+	"\awallets\x18( \x03(\x06R\awallets\"T\n" +
+	"\x0eResolveRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x18\n" +
+	"\awallets\x18\x02 \x03(\x06R\awallets\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\"[\n" +
+	"\fNamesRequest\x12#\n" +
+	"\x02at\x18\x01 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\x10R\x04seen\"\x93\x01\n" +
+	"\n" +
+	"NamesReply\x122\n" +
+	"\awallets\x18\x01 \x03(\v2\x18.meridian.v1.NamedWalletR\awallets\x12!\n" +
+	"\ttimestamp\x18\x02 \x01(\x10H\x00R\ttimestamp\x88\x01\x01\x12\x17\n" +
+	"\x04next\x18\x03 \x01(\x04H\x01R\x04next\x88\x01\x01B\f\n" +
+	"\n" +
+	"_timestampB\a\n" +
+	"\x05_next\"\x85\x01\n" +
+	"\vFindRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12#\n" +
+	"\x02at\x18\x02 \x01(\v2\x13.meridian.v1.ReadAtR\x02at\x12+\n" +
+	"\x05after\x18\x03 \x01(\v2\x15.meridian.v1.PositionR\x05after\x12\x12\n" +
+	"\x04seen\x18\x04 \x01(\x10R\x04seen\"\x86\x01\n" +
+	"\tFindReply\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x120\n" +
+	"\x05found\x18\x02 \x03(\v2\x1a.meridian.v1.Event.DecidedR\x05found\x12)\n" +
+	"\x04next\x18\x03 \x01(\v2\x15.meridian.v1.PositionR\x04next\"\x80\x01\n" +
 	"\rTransferReply\x120\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.meridian.v1.OutcomeH\x00R\aoutcome\x123\n" +
 	"\bconflict\x18\x02 \x01(\v2\x15.meridian.v1.ConflictH\x00R\bconflictB\b\n" +
@@ -3228,7 +3604,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\abalance\x18\x03 \x01(\tR\abalance\x12'\n" +
 	"\x0fopening_balance\x18\x04 \x01(\tR\x0eopeningBalance\x12 \n" +
 	"\vfingerprint\x18\b \x01(\tR\vfingerprint\x12-\n" +
-	"\x12posted_fingerprint\x18\t \x01(\tR\x11postedFingerprint2\xbe\t\n" +
+	"\x12posted_fingerprint\x18\t \x01(\tR\x11postedFingerprint2\xf6\n" +
+	"\n" +
 	"\x06Ledger\x125\n" +
 	"\x03Now\x12\x17.meridian.v1.NowRequest\x1a\x15.meridian.v1.Interval\x12M\n" +
 	"\vOpenWallets\x12\x1f.meridian.v1.OpenWalletsRequest\x1a\x1d.meridian.v1.OpenWalletsReply\x12=\n" +
@@ -3241,6 +3618,9 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x05Holds\x12\x19.meridian.v1.HoldsRequest\x1a\x17.meridian.v1.HoldsReply\x12;\n" +
 	"\x05Draws\x12\x19.meridian.v1.DrawsRequest\x1a\x17.meridian.v1.DrawsReply\x12M\n" +
 	"\vLostRecords\x12\x1f.meridian.v1.LostRecordsRequest\x1a\x1d.meridian.v1.LostRecordsReply\x128\n" +
+	"\x04Find\x12\x18.meridian.v1.FindRequest\x1a\x16.meridian.v1.FindReply\x12?\n" +
+	"\aResolve\x12\x1b.meridian.v1.ResolveRequest\x1a\x17.meridian.v1.NamesReply\x12;\n" +
+	"\x05Names\x12\x19.meridian.v1.NamesRequest\x1a\x17.meridian.v1.NamesReply\x128\n" +
 	"\bExchange\x12\x12.meridian.v1.Batch\x1a\x14.meridian.v1.Answers(\x010\x01\x12>\n" +
 	"\x06Routes\x12\x1a.meridian.v1.RoutesRequest\x1a\x18.meridian.v1.RoutesReply\x12H\n" +
 	"\tStatement\x12\x1d.meridian.v1.StatementRequest\x1a\x1a.meridian.v1.StatementPart0\x01\x12B\n" +
@@ -3262,161 +3642,180 @@ func file_meridian_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_meridian_v1_ledger_proto_goTypes = []any{
 	(LookupReply_State)(0),         // 0: meridian.v1.LookupReply.State
 	(*NowRequest)(nil),             // 1: meridian.v1.NowRequest
 	(*OpenWalletsRequest)(nil),     // 2: meridian.v1.OpenWalletsRequest
 	(*WalletRange)(nil),            // 3: meridian.v1.WalletRange
 	(*OpenWalletsReply)(nil),       // 4: meridian.v1.OpenWalletsReply
-	(*TransferReply)(nil),          // 5: meridian.v1.TransferReply
-	(*Conflict)(nil),               // 6: meridian.v1.Conflict
-	(*LookupRequest)(nil),          // 7: meridian.v1.LookupRequest
-	(*LookupReply)(nil),            // 8: meridian.v1.LookupReply
-	(*BalancesRequest)(nil),        // 9: meridian.v1.BalancesRequest
-	(*BalancesReply)(nil),          // 10: meridian.v1.BalancesReply
-	(*SettledBalancesRequest)(nil), // 11: meridian.v1.SettledBalancesRequest
-	(*SettledBalancesReply)(nil),   // 12: meridian.v1.SettledBalancesReply
-	(*SettledBalance)(nil),         // 13: meridian.v1.SettledBalance
-	(*Batch)(nil),                  // 14: meridian.v1.Batch
-	(*BatchedOperation)(nil),       // 15: meridian.v1.BatchedOperation
-	(*TransferColumns)(nil),        // 16: meridian.v1.TransferColumns
-	(*ReadColumns)(nil),            // 17: meridian.v1.ReadColumns
-	(*Answers)(nil),                // 18: meridian.v1.Answers
-	(*ConfirmedColumns)(nil),       // 19: meridian.v1.ConfirmedColumns
-	(*DeclinedColumns)(nil),        // 20: meridian.v1.DeclinedColumns
-	(*BalanceColumns)(nil),         // 21: meridian.v1.BalanceColumns
-	(*FailedItems)(nil),            // 22: meridian.v1.FailedItems
-	(*RoutesRequest)(nil),          // 23: meridian.v1.RoutesRequest
-	(*RoutesReply)(nil),            // 24: meridian.v1.RoutesReply
-	(*Members)(nil),                // 25: meridian.v1.Members
-	(*Member)(nil),                 // 26: meridian.v1.Member
-	(*Period)(nil),                 // 27: meridian.v1.Period
-	(*End)(nil),                    // 28: meridian.v1.End
-	(*StatementRequest)(nil),       // 29: meridian.v1.StatementRequest
-	(*StatementPart)(nil),          // 30: meridian.v1.StatementPart
-	(*StatementLine)(nil),          // 31: meridian.v1.StatementLine
-	(*JournalRequest)(nil),         // 32: meridian.v1.JournalRequest
-	(*JournalPart)(nil),            // 33: meridian.v1.JournalPart
-	(*Commit)(nil),                 // 34: meridian.v1.Commit
-	(*FeedPart)(nil),               // 35: meridian.v1.FeedPart
-	(*PostingsPart)(nil),           // 36: meridian.v1.PostingsPart
-	(*AuditRequest)(nil),           // 37: meridian.v1.AuditRequest
-	(*AuditPart)(nil),              // 38: meridian.v1.AuditPart
-	(*BalanceRun)(nil),             // 39: meridian.v1.BalanceRun
-	(*Total)(nil),                  // 40: meridian.v1.Total
-	(*PostingsPart_Posting)(nil),   // 41: meridian.v1.PostingsPart.Posting
-	(*Outcome)(nil),                // 42: meridian.v1.Outcome
-	(*TransferId)(nil),             // 43: meridian.v1.TransferId
-	(*Transfer)(nil),               // 44: meridian.v1.Transfer
-	(*RecordedOperation)(nil),      // 45: meridian.v1.RecordedOperation
-	(*Remainder)(nil),              // 46: meridian.v1.Remainder
+	(*ResolveRequest)(nil),         // 5: meridian.v1.ResolveRequest
+	(*NamesRequest)(nil),           // 6: meridian.v1.NamesRequest
+	(*NamesReply)(nil),             // 7: meridian.v1.NamesReply
+	(*FindRequest)(nil),            // 8: meridian.v1.FindRequest
+	(*FindReply)(nil),              // 9: meridian.v1.FindReply
+	(*TransferReply)(nil),          // 10: meridian.v1.TransferReply
+	(*Conflict)(nil),               // 11: meridian.v1.Conflict
+	(*LookupRequest)(nil),          // 12: meridian.v1.LookupRequest
+	(*LookupReply)(nil),            // 13: meridian.v1.LookupReply
+	(*BalancesRequest)(nil),        // 14: meridian.v1.BalancesRequest
+	(*BalancesReply)(nil),          // 15: meridian.v1.BalancesReply
+	(*SettledBalancesRequest)(nil), // 16: meridian.v1.SettledBalancesRequest
+	(*SettledBalancesReply)(nil),   // 17: meridian.v1.SettledBalancesReply
+	(*SettledBalance)(nil),         // 18: meridian.v1.SettledBalance
+	(*Batch)(nil),                  // 19: meridian.v1.Batch
+	(*BatchedOperation)(nil),       // 20: meridian.v1.BatchedOperation
+	(*TransferColumns)(nil),        // 21: meridian.v1.TransferColumns
+	(*ReadColumns)(nil),            // 22: meridian.v1.ReadColumns
+	(*Answers)(nil),                // 23: meridian.v1.Answers
+	(*ConfirmedColumns)(nil),       // 24: meridian.v1.ConfirmedColumns
+	(*DeclinedColumns)(nil),        // 25: meridian.v1.DeclinedColumns
+	(*BalanceColumns)(nil),         // 26: meridian.v1.BalanceColumns
+	(*FailedItems)(nil),            // 27: meridian.v1.FailedItems
+	(*RoutesRequest)(nil),          // 28: meridian.v1.RoutesRequest
+	(*RoutesReply)(nil),            // 29: meridian.v1.RoutesReply
+	(*Members)(nil),                // 30: meridian.v1.Members
+	(*Member)(nil),                 // 31: meridian.v1.Member
+	(*Period)(nil),                 // 32: meridian.v1.Period
+	(*End)(nil),                    // 33: meridian.v1.End
+	(*StatementRequest)(nil),       // 34: meridian.v1.StatementRequest
+	(*StatementPart)(nil),          // 35: meridian.v1.StatementPart
+	(*StatementLine)(nil),          // 36: meridian.v1.StatementLine
+	(*JournalRequest)(nil),         // 37: meridian.v1.JournalRequest
+	(*JournalPart)(nil),            // 38: meridian.v1.JournalPart
+	(*Commit)(nil),                 // 39: meridian.v1.Commit
+	(*FeedPart)(nil),               // 40: meridian.v1.FeedPart
+	(*PostingsPart)(nil),           // 41: meridian.v1.PostingsPart
+	(*AuditRequest)(nil),           // 42: meridian.v1.AuditRequest
+	(*AuditPart)(nil),              // 43: meridian.v1.AuditPart
+	(*BalanceRun)(nil),             // 44: meridian.v1.BalanceRun
+	(*Total)(nil),                  // 45: meridian.v1.Total
+	(*PostingsPart_Posting)(nil),   // 46: meridian.v1.PostingsPart.Posting
 	(*ReadAt)(nil),                 // 47: meridian.v1.ReadAt
-	(*Operation)(nil),              // 48: meridian.v1.Operation
-	(ReadAt_Kind)(0),               // 49: meridian.v1.ReadAt.Kind
-	(DeclineReason)(0),             // 50: meridian.v1.DeclineReason
-	(*Failure)(nil),                // 51: meridian.v1.Failure
-	(*Position)(nil),               // 52: meridian.v1.Position
-	(*LineDetails)(nil),            // 53: meridian.v1.LineDetails
-	(*Event)(nil),                  // 54: meridian.v1.Event
-	(*WalletsRequest)(nil),         // 55: meridian.v1.WalletsRequest
-	(*HoldsRequest)(nil),           // 56: meridian.v1.HoldsRequest
-	(*DrawsRequest)(nil),           // 57: meridian.v1.DrawsRequest
-	(*LostRecordsRequest)(nil),     // 58: meridian.v1.LostRecordsRequest
-	(*FeedRequest)(nil),            // 59: meridian.v1.FeedRequest
-	(*Interval)(nil),               // 60: meridian.v1.Interval
-	(*WalletsReply)(nil),           // 61: meridian.v1.WalletsReply
-	(*HoldsReply)(nil),             // 62: meridian.v1.HoldsReply
-	(*DrawsReply)(nil),             // 63: meridian.v1.DrawsReply
-	(*LostRecordsReply)(nil),       // 64: meridian.v1.LostRecordsReply
+	(*NamedWallet)(nil),            // 48: meridian.v1.NamedWallet
+	(*Position)(nil),               // 49: meridian.v1.Position
+	(*Event_Decided)(nil),          // 50: meridian.v1.Event.Decided
+	(*Outcome)(nil),                // 51: meridian.v1.Outcome
+	(*TransferId)(nil),             // 52: meridian.v1.TransferId
+	(*Transfer)(nil),               // 53: meridian.v1.Transfer
+	(*RecordedOperation)(nil),      // 54: meridian.v1.RecordedOperation
+	(*Remainder)(nil),              // 55: meridian.v1.Remainder
+	(*Operation)(nil),              // 56: meridian.v1.Operation
+	(ReadAt_Kind)(0),               // 57: meridian.v1.ReadAt.Kind
+	(DeclineReason)(0),             // 58: meridian.v1.DeclineReason
+	(*Failure)(nil),                // 59: meridian.v1.Failure
+	(*LineDetails)(nil),            // 60: meridian.v1.LineDetails
+	(*Event)(nil),                  // 61: meridian.v1.Event
+	(*WalletsRequest)(nil),         // 62: meridian.v1.WalletsRequest
+	(*HoldsRequest)(nil),           // 63: meridian.v1.HoldsRequest
+	(*DrawsRequest)(nil),           // 64: meridian.v1.DrawsRequest
+	(*LostRecordsRequest)(nil),     // 65: meridian.v1.LostRecordsRequest
+	(*FeedRequest)(nil),            // 66: meridian.v1.FeedRequest
+	(*Interval)(nil),               // 67: meridian.v1.Interval
+	(*WalletsReply)(nil),           // 68: meridian.v1.WalletsReply
+	(*HoldsReply)(nil),             // 69: meridian.v1.HoldsReply
+	(*DrawsReply)(nil),             // 70: meridian.v1.DrawsReply
+	(*LostRecordsReply)(nil),       // 71: meridian.v1.LostRecordsReply
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: meridian.v1.OpenWalletsRequest.ranges:type_name -> meridian.v1.WalletRange
-	42, // 1: meridian.v1.TransferReply.outcome:type_name -> meridian.v1.Outcome
-	6,  // 2: meridian.v1.TransferReply.conflict:type_name -> meridian.v1.Conflict
-	43, // 3: meridian.v1.LookupRequest.id:type_name -> meridian.v1.TransferId
-	0,  // 4: meridian.v1.LookupReply.state:type_name -> meridian.v1.LookupReply.State
-	44, // 5: meridian.v1.LookupReply.transfer:type_name -> meridian.v1.Transfer
-	42, // 6: meridian.v1.LookupReply.outcome:type_name -> meridian.v1.Outcome
-	45, // 7: meridian.v1.LookupReply.operation:type_name -> meridian.v1.RecordedOperation
-	46, // 8: meridian.v1.LookupReply.remainder:type_name -> meridian.v1.Remainder
-	47, // 9: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
-	13, // 10: meridian.v1.SettledBalancesReply.balances:type_name -> meridian.v1.SettledBalance
-	16, // 11: meridian.v1.Batch.transfers:type_name -> meridian.v1.TransferColumns
-	17, // 12: meridian.v1.Batch.reads:type_name -> meridian.v1.ReadColumns
-	15, // 13: meridian.v1.Batch.operations:type_name -> meridian.v1.BatchedOperation
-	48, // 14: meridian.v1.BatchedOperation.operation:type_name -> meridian.v1.Operation
-	49, // 15: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
-	19, // 16: meridian.v1.Answers.confirmed:type_name -> meridian.v1.ConfirmedColumns
-	20, // 17: meridian.v1.Answers.declined:type_name -> meridian.v1.DeclinedColumns
-	21, // 18: meridian.v1.Answers.balances:type_name -> meridian.v1.BalanceColumns
-	22, // 19: meridian.v1.Answers.failed:type_name -> meridian.v1.FailedItems
-	50, // 20: meridian.v1.DeclinedColumns.reasons:type_name -> meridian.v1.DeclineReason
-	51, // 21: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
-	25, // 22: meridian.v1.RoutesReply.members:type_name -> meridian.v1.Members
-	26, // 23: meridian.v1.Members.nodes:type_name -> meridian.v1.Member
-	52, // 24: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
-	47, // 25: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
-	27, // 26: meridian.v1.StatementRequest.period:type_name -> meridian.v1.Period
-	31, // 27: meridian.v1.StatementPart.lines:type_name -> meridian.v1.StatementLine
-	28, // 28: meridian.v1.StatementPart.end:type_name -> meridian.v1.End
-	52, // 29: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
-	53, // 30: meridian.v1.StatementLine.details:type_name -> meridian.v1.LineDetails
-	27, // 31: meridian.v1.JournalRequest.period:type_name -> meridian.v1.Period
-	34, // 32: meridian.v1.JournalPart.commits:type_name -> meridian.v1.Commit
-	28, // 33: meridian.v1.JournalPart.end:type_name -> meridian.v1.End
-	44, // 34: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
-	45, // 35: meridian.v1.Commit.operation:type_name -> meridian.v1.RecordedOperation
-	54, // 36: meridian.v1.FeedPart.events:type_name -> meridian.v1.Event
-	28, // 37: meridian.v1.FeedPart.end:type_name -> meridian.v1.End
-	41, // 38: meridian.v1.PostingsPart.postings:type_name -> meridian.v1.PostingsPart.Posting
-	28, // 39: meridian.v1.PostingsPart.end:type_name -> meridian.v1.End
-	47, // 40: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
-	39, // 41: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
-	40, // 42: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
-	28, // 43: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
-	52, // 44: meridian.v1.PostingsPart.Posting.position:type_name -> meridian.v1.Position
-	1,  // 45: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
-	2,  // 46: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
-	44, // 47: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
-	48, // 48: meridian.v1.Ledger.Apply:input_type -> meridian.v1.Operation
-	7,  // 49: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
-	9,  // 50: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
-	55, // 51: meridian.v1.Ledger.Wallets:input_type -> meridian.v1.WalletsRequest
-	11, // 52: meridian.v1.Ledger.SettledBalances:input_type -> meridian.v1.SettledBalancesRequest
-	56, // 53: meridian.v1.Ledger.Holds:input_type -> meridian.v1.HoldsRequest
-	57, // 54: meridian.v1.Ledger.Draws:input_type -> meridian.v1.DrawsRequest
-	58, // 55: meridian.v1.Ledger.LostRecords:input_type -> meridian.v1.LostRecordsRequest
-	14, // 56: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
-	23, // 57: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
-	29, // 58: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
-	32, // 59: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
-	32, // 60: meridian.v1.Ledger.Postings:input_type -> meridian.v1.JournalRequest
-	37, // 61: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
-	59, // 62: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
-	60, // 63: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
-	4,  // 64: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
-	5,  // 65: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
-	5,  // 66: meridian.v1.Ledger.Apply:output_type -> meridian.v1.TransferReply
-	8,  // 67: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
-	10, // 68: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
-	61, // 69: meridian.v1.Ledger.Wallets:output_type -> meridian.v1.WalletsReply
-	12, // 70: meridian.v1.Ledger.SettledBalances:output_type -> meridian.v1.SettledBalancesReply
-	62, // 71: meridian.v1.Ledger.Holds:output_type -> meridian.v1.HoldsReply
-	63, // 72: meridian.v1.Ledger.Draws:output_type -> meridian.v1.DrawsReply
-	64, // 73: meridian.v1.Ledger.LostRecords:output_type -> meridian.v1.LostRecordsReply
-	18, // 74: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
-	24, // 75: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
-	30, // 76: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
-	33, // 77: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
-	36, // 78: meridian.v1.Ledger.Postings:output_type -> meridian.v1.PostingsPart
-	38, // 79: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
-	35, // 80: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
-	63, // [63:81] is the sub-list for method output_type
-	45, // [45:63] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	47, // 1: meridian.v1.NamesRequest.at:type_name -> meridian.v1.ReadAt
+	48, // 2: meridian.v1.NamesReply.wallets:type_name -> meridian.v1.NamedWallet
+	47, // 3: meridian.v1.FindRequest.at:type_name -> meridian.v1.ReadAt
+	49, // 4: meridian.v1.FindRequest.after:type_name -> meridian.v1.Position
+	50, // 5: meridian.v1.FindReply.found:type_name -> meridian.v1.Event.Decided
+	49, // 6: meridian.v1.FindReply.next:type_name -> meridian.v1.Position
+	51, // 7: meridian.v1.TransferReply.outcome:type_name -> meridian.v1.Outcome
+	11, // 8: meridian.v1.TransferReply.conflict:type_name -> meridian.v1.Conflict
+	52, // 9: meridian.v1.LookupRequest.id:type_name -> meridian.v1.TransferId
+	0,  // 10: meridian.v1.LookupReply.state:type_name -> meridian.v1.LookupReply.State
+	53, // 11: meridian.v1.LookupReply.transfer:type_name -> meridian.v1.Transfer
+	51, // 12: meridian.v1.LookupReply.outcome:type_name -> meridian.v1.Outcome
+	54, // 13: meridian.v1.LookupReply.operation:type_name -> meridian.v1.RecordedOperation
+	55, // 14: meridian.v1.LookupReply.remainder:type_name -> meridian.v1.Remainder
+	47, // 15: meridian.v1.BalancesRequest.at:type_name -> meridian.v1.ReadAt
+	18, // 16: meridian.v1.SettledBalancesReply.balances:type_name -> meridian.v1.SettledBalance
+	21, // 17: meridian.v1.Batch.transfers:type_name -> meridian.v1.TransferColumns
+	22, // 18: meridian.v1.Batch.reads:type_name -> meridian.v1.ReadColumns
+	20, // 19: meridian.v1.Batch.operations:type_name -> meridian.v1.BatchedOperation
+	56, // 20: meridian.v1.BatchedOperation.operation:type_name -> meridian.v1.Operation
+	57, // 21: meridian.v1.ReadColumns.at_kinds:type_name -> meridian.v1.ReadAt.Kind
+	24, // 22: meridian.v1.Answers.confirmed:type_name -> meridian.v1.ConfirmedColumns
+	25, // 23: meridian.v1.Answers.declined:type_name -> meridian.v1.DeclinedColumns
+	26, // 24: meridian.v1.Answers.balances:type_name -> meridian.v1.BalanceColumns
+	27, // 25: meridian.v1.Answers.failed:type_name -> meridian.v1.FailedItems
+	58, // 26: meridian.v1.DeclinedColumns.reasons:type_name -> meridian.v1.DeclineReason
+	59, // 27: meridian.v1.FailedItems.failure:type_name -> meridian.v1.Failure
+	30, // 28: meridian.v1.RoutesReply.members:type_name -> meridian.v1.Members
+	31, // 29: meridian.v1.Members.nodes:type_name -> meridian.v1.Member
+	49, // 30: meridian.v1.Period.after_position:type_name -> meridian.v1.Position
+	47, // 31: meridian.v1.Period.until:type_name -> meridian.v1.ReadAt
+	32, // 32: meridian.v1.StatementRequest.period:type_name -> meridian.v1.Period
+	36, // 33: meridian.v1.StatementPart.lines:type_name -> meridian.v1.StatementLine
+	33, // 34: meridian.v1.StatementPart.end:type_name -> meridian.v1.End
+	49, // 35: meridian.v1.StatementLine.position:type_name -> meridian.v1.Position
+	60, // 36: meridian.v1.StatementLine.details:type_name -> meridian.v1.LineDetails
+	32, // 37: meridian.v1.JournalRequest.period:type_name -> meridian.v1.Period
+	39, // 38: meridian.v1.JournalPart.commits:type_name -> meridian.v1.Commit
+	33, // 39: meridian.v1.JournalPart.end:type_name -> meridian.v1.End
+	53, // 40: meridian.v1.Commit.transfer:type_name -> meridian.v1.Transfer
+	54, // 41: meridian.v1.Commit.operation:type_name -> meridian.v1.RecordedOperation
+	61, // 42: meridian.v1.FeedPart.events:type_name -> meridian.v1.Event
+	33, // 43: meridian.v1.FeedPart.end:type_name -> meridian.v1.End
+	46, // 44: meridian.v1.PostingsPart.postings:type_name -> meridian.v1.PostingsPart.Posting
+	33, // 45: meridian.v1.PostingsPart.end:type_name -> meridian.v1.End
+	47, // 46: meridian.v1.AuditRequest.at:type_name -> meridian.v1.ReadAt
+	44, // 47: meridian.v1.AuditPart.balances:type_name -> meridian.v1.BalanceRun
+	45, // 48: meridian.v1.AuditPart.totals:type_name -> meridian.v1.Total
+	33, // 49: meridian.v1.AuditPart.end:type_name -> meridian.v1.End
+	49, // 50: meridian.v1.PostingsPart.Posting.position:type_name -> meridian.v1.Position
+	1,  // 51: meridian.v1.Ledger.Now:input_type -> meridian.v1.NowRequest
+	2,  // 52: meridian.v1.Ledger.OpenWallets:input_type -> meridian.v1.OpenWalletsRequest
+	53, // 53: meridian.v1.Ledger.Transfer:input_type -> meridian.v1.Transfer
+	56, // 54: meridian.v1.Ledger.Apply:input_type -> meridian.v1.Operation
+	12, // 55: meridian.v1.Ledger.Lookup:input_type -> meridian.v1.LookupRequest
+	14, // 56: meridian.v1.Ledger.Balances:input_type -> meridian.v1.BalancesRequest
+	62, // 57: meridian.v1.Ledger.Wallets:input_type -> meridian.v1.WalletsRequest
+	16, // 58: meridian.v1.Ledger.SettledBalances:input_type -> meridian.v1.SettledBalancesRequest
+	63, // 59: meridian.v1.Ledger.Holds:input_type -> meridian.v1.HoldsRequest
+	64, // 60: meridian.v1.Ledger.Draws:input_type -> meridian.v1.DrawsRequest
+	65, // 61: meridian.v1.Ledger.LostRecords:input_type -> meridian.v1.LostRecordsRequest
+	8,  // 62: meridian.v1.Ledger.Find:input_type -> meridian.v1.FindRequest
+	5,  // 63: meridian.v1.Ledger.Resolve:input_type -> meridian.v1.ResolveRequest
+	6,  // 64: meridian.v1.Ledger.Names:input_type -> meridian.v1.NamesRequest
+	19, // 65: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.Batch
+	28, // 66: meridian.v1.Ledger.Routes:input_type -> meridian.v1.RoutesRequest
+	34, // 67: meridian.v1.Ledger.Statement:input_type -> meridian.v1.StatementRequest
+	37, // 68: meridian.v1.Ledger.Journal:input_type -> meridian.v1.JournalRequest
+	37, // 69: meridian.v1.Ledger.Postings:input_type -> meridian.v1.JournalRequest
+	42, // 70: meridian.v1.Ledger.Audit:input_type -> meridian.v1.AuditRequest
+	66, // 71: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	67, // 72: meridian.v1.Ledger.Now:output_type -> meridian.v1.Interval
+	4,  // 73: meridian.v1.Ledger.OpenWallets:output_type -> meridian.v1.OpenWalletsReply
+	10, // 74: meridian.v1.Ledger.Transfer:output_type -> meridian.v1.TransferReply
+	10, // 75: meridian.v1.Ledger.Apply:output_type -> meridian.v1.TransferReply
+	13, // 76: meridian.v1.Ledger.Lookup:output_type -> meridian.v1.LookupReply
+	15, // 77: meridian.v1.Ledger.Balances:output_type -> meridian.v1.BalancesReply
+	68, // 78: meridian.v1.Ledger.Wallets:output_type -> meridian.v1.WalletsReply
+	17, // 79: meridian.v1.Ledger.SettledBalances:output_type -> meridian.v1.SettledBalancesReply
+	69, // 80: meridian.v1.Ledger.Holds:output_type -> meridian.v1.HoldsReply
+	70, // 81: meridian.v1.Ledger.Draws:output_type -> meridian.v1.DrawsReply
+	71, // 82: meridian.v1.Ledger.LostRecords:output_type -> meridian.v1.LostRecordsReply
+	9,  // 83: meridian.v1.Ledger.Find:output_type -> meridian.v1.FindReply
+	7,  // 84: meridian.v1.Ledger.Resolve:output_type -> meridian.v1.NamesReply
+	7,  // 85: meridian.v1.Ledger.Names:output_type -> meridian.v1.NamesReply
+	23, // 86: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.Answers
+	29, // 87: meridian.v1.Ledger.Routes:output_type -> meridian.v1.RoutesReply
+	35, // 88: meridian.v1.Ledger.Statement:output_type -> meridian.v1.StatementPart
+	38, // 89: meridian.v1.Ledger.Journal:output_type -> meridian.v1.JournalPart
+	41, // 90: meridian.v1.Ledger.Postings:output_type -> meridian.v1.PostingsPart
+	43, // 91: meridian.v1.Ledger.Audit:output_type -> meridian.v1.AuditPart
+	40, // 92: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedPart
+	72, // [72:93] is the sub-list for method output_type
+	51, // [51:72] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }
@@ -3427,12 +3826,13 @@ func file_meridian_v1_ledger_proto_init() {
 	file_meridian_v1_feed_proto_init()
 	file_meridian_v1_operations_proto_init()
 	file_meridian_v1_types_proto_init()
-	file_meridian_v1_ledger_proto_msgTypes[4].OneofWrappers = []any{
+	file_meridian_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{}
+	file_meridian_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{
 		(*TransferReply_Outcome)(nil),
 		(*TransferReply_Conflict)(nil),
 	}
-	file_meridian_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
-	file_meridian_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{
+	file_meridian_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_meridian_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{
 		(*Period_AfterTimestamp)(nil),
 		(*Period_AfterPosition)(nil),
 		(*Period_AfterCursor)(nil),
@@ -3443,7 +3843,7 @@ func file_meridian_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_ledger_proto_rawDesc), len(file_meridian_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -388,7 +388,10 @@ type Operation struct {
 	// Free text of at most 140 bytes.
 	Reference string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
 	// As in Transfer.
-	Seen          int64 `protobuf:"fixed64,10,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen int64 `protobuf:"fixed64,10,opt,name=seen,proto3" json:"seen,omitempty"`
+	// What `Find` finds it by. These two have the limits of those in Transfer.
+	Keys          []string          `protobuf:"bytes,40,rep,name=keys,proto3" json:"keys,omitempty"`
+	Metadata      map[string]string `protobuf:"bytes,41,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +511,20 @@ func (x *Operation) GetSeen() int64 {
 		return x.Seen
 	}
 	return 0
+}
+
+func (x *Operation) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Operation) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 type isOperation_Kind interface {
@@ -2012,7 +2029,7 @@ type RecordedOperation_Step struct {
 
 func (x *RecordedOperation_Step) Reset() {
 	*x = RecordedOperation_Step{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[23]
+	mi := &file_meridian_v1_operations_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2041,7 @@ func (x *RecordedOperation_Step) String() string {
 func (*RecordedOperation_Step) ProtoMessage() {}
 
 func (x *RecordedOperation_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[23]
+	mi := &file_meridian_v1_operations_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2099,7 @@ type DrawsReply_Draw struct {
 
 func (x *DrawsReply_Draw) Reset() {
 	*x = DrawsReply_Draw{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[24]
+	mi := &file_meridian_v1_operations_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2111,7 @@ func (x *DrawsReply_Draw) String() string {
 func (*DrawsReply_Draw) ProtoMessage() {}
 
 func (x *DrawsReply_Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[24]
+	mi := &file_meridian_v1_operations_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2165,7 @@ type LostRecord_Draw struct {
 
 func (x *LostRecord_Draw) Reset() {
 	*x = LostRecord_Draw{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[25]
+	mi := &file_meridian_v1_operations_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2177,7 @@ func (x *LostRecord_Draw) String() string {
 func (*LostRecord_Draw) ProtoMessage() {}
 
 func (x *LostRecord_Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[25]
+	mi := &file_meridian_v1_operations_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2217,7 @@ type LostRecord_PostedLate struct {
 
 func (x *LostRecord_PostedLate) Reset() {
 	*x = LostRecord_PostedLate{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[26]
+	mi := &file_meridian_v1_operations_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2229,7 @@ func (x *LostRecord_PostedLate) String() string {
 func (*LostRecord_PostedLate) ProtoMessage() {}
 
 func (x *LostRecord_PostedLate) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[26]
+	mi := &file_meridian_v1_operations_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2271,7 @@ type Remainder_Leg struct {
 
 func (x *Remainder_Leg) Reset() {
 	*x = Remainder_Leg{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[27]
+	mi := &file_meridian_v1_operations_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2283,7 @@ func (x *Remainder_Leg) String() string {
 func (*Remainder_Leg) ProtoMessage() {}
 
 func (x *Remainder_Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[27]
+	mi := &file_meridian_v1_operations_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,8 +2327,7 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x1cmeridian/v1/operations.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\"I\n" +
 	"\bIdentity\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12'\n" +
-	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\xc8\n" +
-	"\n" +
+	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\xdb\v\n" +
 	"\tOperation\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\x12\x19\n" +
 	"\x05owner\x18\x02 \x01(\x06H\x01R\x05owner\x88\x01\x01\x12=\n" +
@@ -2324,7 +2340,9 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"validUntil\x88\x01\x01\x12\x1c\n" +
 	"\treference\x18\t \x01(\tR\treference\x12\x12\n" +
 	"\x04seen\x18\n" +
-	" \x01(\x10R\x04seen\x1aQ\n" +
+	" \x01(\x10R\x04seen\x12\x12\n" +
+	"\x04keys\x18( \x03(\tR\x04keys\x12@\n" +
+	"\bmetadata\x18) \x03(\v2$.meridian.v1.Operation.MetadataEntryR\bmetadata\x1aQ\n" +
 	"\x03Leg\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x10R\x06change\x12\x1a\n" +
@@ -2356,7 +2374,10 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\vdebit_limit\x18= \x01(\v2\x17.meridian.v1.DebitLimitH\x00R\n" +
 	"debitLimit\x12=\n" +
 	"\fremove_limit\x18> \x01(\x0e2\x18.meridian.v1.WalletLimitH\x00R\vremoveLimitB\b\n" +
-	"\x06changeB\x06\n" +
+	"\x06change\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x06\n" +
 	"\x04kindB\b\n" +
 	"\x06_ownerB\x0e\n" +
 	"\f_valid_until\"G\n" +
@@ -2505,7 +2526,7 @@ func file_meridian_v1_operations_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_operations_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_meridian_v1_operations_proto_goTypes = []any{
 	(WalletLimit)(0),                   // 0: meridian.v1.WalletLimit
 	(WalletStatus)(0),                  // 1: meridian.v1.WalletStatus
@@ -2535,63 +2556,65 @@ var file_meridian_v1_operations_proto_goTypes = []any{
 	(*Operation_Capture)(nil),          // 25: meridian.v1.Operation.Capture
 	(*Operation_Void)(nil),             // 26: meridian.v1.Operation.Void
 	(*Operation_Amendment)(nil),        // 27: meridian.v1.Operation.Amendment
-	(*RecordedOperation_Step)(nil),     // 28: meridian.v1.RecordedOperation.Step
-	(*DrawsReply_Draw)(nil),            // 29: meridian.v1.DrawsReply.Draw
-	(*LostRecord_Draw)(nil),            // 30: meridian.v1.LostRecord.Draw
-	(*LostRecord_PostedLate)(nil),      // 31: meridian.v1.LostRecord.PostedLate
-	(*Remainder_Leg)(nil),              // 32: meridian.v1.Remainder.Leg
-	(*TransferId)(nil),                 // 33: meridian.v1.TransferId
-	(*ReadAt)(nil),                     // 34: meridian.v1.ReadAt
-	(*Position)(nil),                   // 35: meridian.v1.Position
+	nil,                                // 28: meridian.v1.Operation.MetadataEntry
+	(*RecordedOperation_Step)(nil),     // 29: meridian.v1.RecordedOperation.Step
+	(*DrawsReply_Draw)(nil),            // 30: meridian.v1.DrawsReply.Draw
+	(*LostRecord_Draw)(nil),            // 31: meridian.v1.LostRecord.Draw
+	(*LostRecord_PostedLate)(nil),      // 32: meridian.v1.LostRecord.PostedLate
+	(*Remainder_Leg)(nil),              // 33: meridian.v1.Remainder.Leg
+	(*TransferId)(nil),                 // 34: meridian.v1.TransferId
+	(*ReadAt)(nil),                     // 35: meridian.v1.ReadAt
+	(*Position)(nil),                   // 36: meridian.v1.Position
 }
 var file_meridian_v1_operations_proto_depIdxs = []int32{
-	33, // 0: meridian.v1.Identity.id:type_name -> meridian.v1.TransferId
-	33, // 1: meridian.v1.Operation.id:type_name -> meridian.v1.TransferId
+	34, // 0: meridian.v1.Identity.id:type_name -> meridian.v1.TransferId
+	34, // 1: meridian.v1.Operation.id:type_name -> meridian.v1.TransferId
 	23, // 2: meridian.v1.Operation.transfer:type_name -> meridian.v1.Operation.Transfer
 	24, // 3: meridian.v1.Operation.hold:type_name -> meridian.v1.Operation.Hold
 	25, // 4: meridian.v1.Operation.capture:type_name -> meridian.v1.Operation.Capture
 	26, // 5: meridian.v1.Operation.void:type_name -> meridian.v1.Operation.Void
 	27, // 6: meridian.v1.Operation.amendment:type_name -> meridian.v1.Operation.Amendment
-	6,  // 7: meridian.v1.RecordedOperation.request:type_name -> meridian.v1.Operation
-	28, // 8: meridian.v1.RecordedOperation.steps:type_name -> meridian.v1.RecordedOperation.Step
-	34, // 9: meridian.v1.WalletsRequest.at:type_name -> meridian.v1.ReadAt
-	11, // 10: meridian.v1.WalletsReply.wallets:type_name -> meridian.v1.Wallet
-	1,  // 11: meridian.v1.Wallet.status:type_name -> meridian.v1.WalletStatus
-	7,  // 12: meridian.v1.Wallet.debit_limit:type_name -> meridian.v1.DebitLimit
-	35, // 13: meridian.v1.DrawsRequest.by:type_name -> meridian.v1.Position
-	29, // 14: meridian.v1.DrawsReply.draws:type_name -> meridian.v1.DrawsReply.Draw
-	30, // 15: meridian.v1.LostRecord.draw:type_name -> meridian.v1.LostRecord.Draw
-	35, // 16: meridian.v1.LostRecord.mark:type_name -> meridian.v1.Position
-	31, // 17: meridian.v1.LostRecord.posted_late:type_name -> meridian.v1.LostRecord.PostedLate
-	14, // 18: meridian.v1.LostRecordsRequest.after:type_name -> meridian.v1.LostRecord
-	14, // 19: meridian.v1.LostRecordsReply.records:type_name -> meridian.v1.LostRecord
-	34, // 20: meridian.v1.HoldsRequest.at:type_name -> meridian.v1.ReadAt
-	35, // 21: meridian.v1.HoldsRequest.after:type_name -> meridian.v1.Position
-	19, // 22: meridian.v1.HoldsReply.holds:type_name -> meridian.v1.OpenHold
-	35, // 23: meridian.v1.HoldsReply.next:type_name -> meridian.v1.Position
-	5,  // 24: meridian.v1.OpenHold.hold:type_name -> meridian.v1.Identity
-	4,  // 25: meridian.v1.LineDetails.kind:type_name -> meridian.v1.LineDetails.Kind
-	5,  // 26: meridian.v1.LineDetails.original:type_name -> meridian.v1.Identity
-	2,  // 27: meridian.v1.Remainder.hold_state:type_name -> meridian.v1.HoldState
-	32, // 28: meridian.v1.Remainder.legs:type_name -> meridian.v1.Remainder.Leg
-	22, // 29: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
-	5,  // 30: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
-	22, // 31: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
-	22, // 32: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
-	5,  // 33: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
-	5,  // 34: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
-	1,  // 35: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
-	7,  // 36: meridian.v1.Operation.Amendment.debit_limit:type_name -> meridian.v1.DebitLimit
-	0,  // 37: meridian.v1.Operation.Amendment.remove_limit:type_name -> meridian.v1.WalletLimit
-	3,  // 38: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
-	5,  // 39: meridian.v1.DrawsReply.Draw.original:type_name -> meridian.v1.Identity
-	29, // 40: meridian.v1.LostRecord.Draw.draw:type_name -> meridian.v1.DrawsReply.Draw
-	35, // 41: meridian.v1.LostRecord.PostedLate.posted:type_name -> meridian.v1.Position
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	28, // 7: meridian.v1.Operation.metadata:type_name -> meridian.v1.Operation.MetadataEntry
+	6,  // 8: meridian.v1.RecordedOperation.request:type_name -> meridian.v1.Operation
+	29, // 9: meridian.v1.RecordedOperation.steps:type_name -> meridian.v1.RecordedOperation.Step
+	35, // 10: meridian.v1.WalletsRequest.at:type_name -> meridian.v1.ReadAt
+	11, // 11: meridian.v1.WalletsReply.wallets:type_name -> meridian.v1.Wallet
+	1,  // 12: meridian.v1.Wallet.status:type_name -> meridian.v1.WalletStatus
+	7,  // 13: meridian.v1.Wallet.debit_limit:type_name -> meridian.v1.DebitLimit
+	36, // 14: meridian.v1.DrawsRequest.by:type_name -> meridian.v1.Position
+	30, // 15: meridian.v1.DrawsReply.draws:type_name -> meridian.v1.DrawsReply.Draw
+	31, // 16: meridian.v1.LostRecord.draw:type_name -> meridian.v1.LostRecord.Draw
+	36, // 17: meridian.v1.LostRecord.mark:type_name -> meridian.v1.Position
+	32, // 18: meridian.v1.LostRecord.posted_late:type_name -> meridian.v1.LostRecord.PostedLate
+	14, // 19: meridian.v1.LostRecordsRequest.after:type_name -> meridian.v1.LostRecord
+	14, // 20: meridian.v1.LostRecordsReply.records:type_name -> meridian.v1.LostRecord
+	35, // 21: meridian.v1.HoldsRequest.at:type_name -> meridian.v1.ReadAt
+	36, // 22: meridian.v1.HoldsRequest.after:type_name -> meridian.v1.Position
+	19, // 23: meridian.v1.HoldsReply.holds:type_name -> meridian.v1.OpenHold
+	36, // 24: meridian.v1.HoldsReply.next:type_name -> meridian.v1.Position
+	5,  // 25: meridian.v1.OpenHold.hold:type_name -> meridian.v1.Identity
+	4,  // 26: meridian.v1.LineDetails.kind:type_name -> meridian.v1.LineDetails.Kind
+	5,  // 27: meridian.v1.LineDetails.original:type_name -> meridian.v1.Identity
+	2,  // 28: meridian.v1.Remainder.hold_state:type_name -> meridian.v1.HoldState
+	33, // 29: meridian.v1.Remainder.legs:type_name -> meridian.v1.Remainder.Leg
+	22, // 30: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
+	5,  // 31: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
+	22, // 32: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
+	22, // 33: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
+	5,  // 34: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
+	5,  // 35: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
+	1,  // 36: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
+	7,  // 37: meridian.v1.Operation.Amendment.debit_limit:type_name -> meridian.v1.DebitLimit
+	0,  // 38: meridian.v1.Operation.Amendment.remove_limit:type_name -> meridian.v1.WalletLimit
+	3,  // 39: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
+	5,  // 40: meridian.v1.DrawsReply.Draw.original:type_name -> meridian.v1.Identity
+	30, // 41: meridian.v1.LostRecord.Draw.draw:type_name -> meridian.v1.DrawsReply.Draw
+	36, // 42: meridian.v1.LostRecord.PostedLate.posted:type_name -> meridian.v1.Position
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_operations_proto_init() }
@@ -2633,7 +2656,7 @@ func file_meridian_v1_operations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_operations_proto_rawDesc), len(file_meridian_v1_operations_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -168,7 +168,7 @@ func (x ReadAt_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReadAt_Kind.Descriptor instead.
 func (ReadAt_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{6, 0}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Each kind names the fields that it sets.
@@ -225,6 +225,12 @@ const (
 	Invalid_KIND_LEGS_NEEDED     Invalid_Kind = 46
 	// A field that is needed is missing, or has a value with no meaning.
 	Invalid_KIND_MALFORMED Invalid_Kind = 19
+	// The keys or the metadata are beyond their limits.
+	Invalid_KIND_LABELS Invalid_Kind = 52
+	// A wallet's name or class is too long, or has a character that it may not.
+	Invalid_KIND_NAME Invalid_Kind = 53
+	// Like KIND_DEBIT_DENIED, if the token may not read `wallet`.
+	Invalid_KIND_READ_DENIED Invalid_Kind = 54
 )
 
 // Enum value maps for Invalid_Kind.
@@ -261,6 +267,9 @@ var (
 		45: "KIND_LEG_NOT_ALLOWED",
 		46: "KIND_LEGS_NEEDED",
 		19: "KIND_MALFORMED",
+		52: "KIND_LABELS",
+		53: "KIND_NAME",
+		54: "KIND_READ_DENIED",
 	}
 	Invalid_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -294,6 +303,9 @@ var (
 		"KIND_LEG_NOT_ALLOWED":     45,
 		"KIND_LEGS_NEEDED":         46,
 		"KIND_MALFORMED":           19,
+		"KIND_LABELS":              52,
+		"KIND_NAME":                53,
+		"KIND_READ_DENIED":         54,
 	}
 )
 
@@ -321,7 +333,7 @@ func (x Invalid_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Invalid_Kind.Descriptor instead.
 func (Invalid_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{9, 0}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Refused_Reason int32
@@ -403,7 +415,7 @@ func (x Refused_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Reason.Descriptor instead.
 func (Refused_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{10, 0}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Bounds on true time at one instant.
@@ -578,7 +590,11 @@ type Transfer struct {
 	// Free text of at most 140 bytes.
 	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	// See the service Ledger. It is no part of the content: it may differ in a retry, and is not recorded.
-	Seen          int64 `protobuf:"fixed64,6,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen int64 `protobuf:"fixed64,6,opt,name=seen,proto3" json:"seen,omitempty"`
+	// What `Find` finds it by, such as "order:17". At most 16, of 1 to 128 bytes each, in any order.
+	Keys []string `protobuf:"bytes,40,rep,name=keys,proto3" json:"keys,omitempty"`
+	// At most 32 entries, whose names are not empty. With the keys they have at most 1,024 bytes.
+	Metadata      map[string]string `protobuf:"bytes,41,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +669,20 @@ func (x *Transfer) GetSeen() int64 {
 		return x.Seen
 	}
 	return 0
+}
+
+func (x *Transfer) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Transfer) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 // A transfer's one final result.
@@ -779,6 +809,68 @@ func (x *Position) GetId() *TransferId {
 	return nil
 }
 
+// A wallet that was opened under a name. Neither its name nor its class ever changes.
+type NamedWallet struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Wallet uint64                 `protobuf:"fixed64,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty if it has none.
+	Class         string `protobuf:"bytes,3,opt,name=class,proto3" json:"class,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedWallet) Reset() {
+	*x = NamedWallet{}
+	mi := &file_meridian_v1_types_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedWallet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedWallet) ProtoMessage() {}
+
+func (x *NamedWallet) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_types_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedWallet.ProtoReflect.Descriptor instead.
+func (*NamedWallet) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NamedWallet) GetWallet() uint64 {
+	if x != nil {
+		return x.Wallet
+	}
+	return 0
+}
+
+func (x *NamedWallet) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedWallet) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
 // Which snapshot a read sees. Left out, the read is strong.
 type ReadAt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -790,7 +882,7 @@ type ReadAt struct {
 
 func (x *ReadAt) Reset() {
 	*x = ReadAt{}
-	mi := &file_meridian_v1_types_proto_msgTypes[6]
+	mi := &file_meridian_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +894,7 @@ func (x *ReadAt) String() string {
 func (*ReadAt) ProtoMessage() {}
 
 func (x *ReadAt) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[6]
+	mi := &file_meridian_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +907,7 @@ func (x *ReadAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAt.ProtoReflect.Descriptor instead.
 func (*ReadAt) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadAt) GetKind() ReadAt_Kind {
@@ -852,7 +944,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_meridian_v1_types_proto_msgTypes[7]
+	mi := &file_meridian_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +956,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[7]
+	mi := &file_meridian_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +969,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Failure) GetMessage() string {
@@ -974,7 +1066,7 @@ type HalfApplied struct {
 
 func (x *HalfApplied) Reset() {
 	*x = HalfApplied{}
-	mi := &file_meridian_v1_types_proto_msgTypes[8]
+	mi := &file_meridian_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1078,7 @@ func (x *HalfApplied) String() string {
 func (*HalfApplied) ProtoMessage() {}
 
 func (x *HalfApplied) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[8]
+	mi := &file_meridian_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1091,7 @@ func (x *HalfApplied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HalfApplied.ProtoReflect.Descriptor instead.
 func (*HalfApplied) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HalfApplied) GetTimestamp() int64 {
@@ -1027,7 +1119,7 @@ type Invalid struct {
 
 func (x *Invalid) Reset() {
 	*x = Invalid{}
-	mi := &file_meridian_v1_types_proto_msgTypes[9]
+	mi := &file_meridian_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1131,7 @@ func (x *Invalid) String() string {
 func (*Invalid) ProtoMessage() {}
 
 func (x *Invalid) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[9]
+	mi := &file_meridian_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1144,7 @@ func (x *Invalid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invalid.ProtoReflect.Descriptor instead.
 func (*Invalid) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Invalid) GetKind() Invalid_Kind {
@@ -1132,7 +1224,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_meridian_v1_types_proto_msgTypes[10]
+	mi := &file_meridian_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1236,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[10]
+	mi := &file_meridian_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1249,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refused) GetReason() Refused_Reason {
@@ -1210,7 +1302,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_meridian_v1_types_proto_msgTypes[11]
+	mi := &file_meridian_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1314,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[11]
+	mi := &file_meridian_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1327,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 var File_meridian_v1_types_proto protoreflect.FileDescriptor
@@ -1252,14 +1344,19 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x03low\x18\x02 \x01(\x06R\x03low\"5\n" +
 	"\x03Leg\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12\x16\n" +
-	"\x06change\x18\x02 \x01(\x10R\x06change\"\xcc\x01\n" +
+	"\x06change\x18\x02 \x01(\x10R\x06change\"\xde\x02\n" +
 	"\bTransfer\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\x12\x19\n" +
 	"\x05owner\x18\x02 \x01(\x06H\x00R\x05owner\x88\x01\x01\x12$\n" +
 	"\x04legs\x18\x03 \x03(\v2\x10.meridian.v1.LegR\x04legs\x12\x1a\n" +
 	"\bcurrency\x18\x04 \x01(\tR\bcurrency\x12\x1c\n" +
 	"\treference\x18\x05 \x01(\tR\treference\x12\x12\n" +
-	"\x04seen\x18\x06 \x01(\x10R\x04seenB\b\n" +
+	"\x04seen\x18\x06 \x01(\x10R\x04seen\x12\x12\n" +
+	"\x04keys\x18( \x03(\tR\x04keys\x12?\n" +
+	"\bmetadata\x18) \x03(\v2#.meridian.v1.Transfer.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
 	"\x06_owner\"\x9d\x01\n" +
 	"\aOutcome\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12,\n" +
@@ -1269,7 +1366,11 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\bPosition\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12'\n" +
-	"\x02id\x18\x03 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\xae\x01\n" +
+	"\x02id\x18\x03 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"O\n" +
+	"\vNamedWallet\x12\x16\n" +
+	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05class\x18\x03 \x01(\tR\x05class\"\xae\x01\n" +
 	"\x06ReadAt\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.meridian.v1.ReadAt.KindR\x04kind\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x10R\x05nanos\"`\n" +
@@ -1288,7 +1389,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\fhalf_applied\x18\x05 \x01(\v2\x18.meridian.v1.HalfAppliedH\x00R\vhalfAppliedB\a\n" +
 	"\x05class\"+\n" +
 	"\vHalfApplied\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\xbc\a\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\xf2\a\n" +
 	"\aInvalid\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.meridian.v1.Invalid.KindR\x04kind\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\x06R\x06wallet\x12\x14\n" +
@@ -1298,7 +1399,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\bexpected\x18\x06 \x01(\tR\bexpected\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\x12 \n" +
 	"\fmay_be_sound\x18\b \x01(\bR\n" +
-	"mayBeSound\"\xcf\x05\n" +
+	"mayBeSound\"\x85\x06\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_LEG_COUNT\x10\x01\x12\x13\n" +
@@ -1332,7 +1433,10 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x15KIND_UNKNOWN_TRANSFER\x10,\x12\x18\n" +
 	"\x14KIND_LEG_NOT_ALLOWED\x10-\x12\x14\n" +
 	"\x10KIND_LEGS_NEEDED\x10.\x12\x12\n" +
-	"\x0eKIND_MALFORMED\x10\x13\"\x8a\x04\n" +
+	"\x0eKIND_MALFORMED\x10\x13\x12\x0f\n" +
+	"\vKIND_LABELS\x104\x12\r\n" +
+	"\tKIND_NAME\x105\x12\x14\n" +
+	"\x10KIND_READ_DENIED\x106\"\x8a\x04\n" +
 	"\aRefused\x123\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1b.meridian.v1.Refused.ReasonR\x06reason\x12*\n" +
 	"\x11retry_after_nanos\x18\x02 \x01(\x03R\x0fretryAfterNanos\x12*\n" +
@@ -1380,7 +1484,7 @@ func file_meridian_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meridian_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_meridian_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_meridian_v1_types_proto_goTypes = []any{
 	(DeclineReason)(0),  // 0: meridian.v1.DeclineReason
 	(ReadAt_Kind)(0),    // 1: meridian.v1.ReadAt.Kind
@@ -1392,30 +1496,33 @@ var file_meridian_v1_types_proto_goTypes = []any{
 	(*Transfer)(nil),    // 7: meridian.v1.Transfer
 	(*Outcome)(nil),     // 8: meridian.v1.Outcome
 	(*Position)(nil),    // 9: meridian.v1.Position
-	(*ReadAt)(nil),      // 10: meridian.v1.ReadAt
-	(*Failure)(nil),     // 11: meridian.v1.Failure
-	(*HalfApplied)(nil), // 12: meridian.v1.HalfApplied
-	(*Invalid)(nil),     // 13: meridian.v1.Invalid
-	(*Refused)(nil),     // 14: meridian.v1.Refused
-	(*Unknown)(nil),     // 15: meridian.v1.Unknown
+	(*NamedWallet)(nil), // 10: meridian.v1.NamedWallet
+	(*ReadAt)(nil),      // 11: meridian.v1.ReadAt
+	(*Failure)(nil),     // 12: meridian.v1.Failure
+	(*HalfApplied)(nil), // 13: meridian.v1.HalfApplied
+	(*Invalid)(nil),     // 14: meridian.v1.Invalid
+	(*Refused)(nil),     // 15: meridian.v1.Refused
+	(*Unknown)(nil),     // 16: meridian.v1.Unknown
+	nil,                 // 17: meridian.v1.Transfer.MetadataEntry
 }
 var file_meridian_v1_types_proto_depIdxs = []int32{
 	5,  // 0: meridian.v1.Transfer.id:type_name -> meridian.v1.TransferId
 	6,  // 1: meridian.v1.Transfer.legs:type_name -> meridian.v1.Leg
-	0,  // 2: meridian.v1.Outcome.reason:type_name -> meridian.v1.DeclineReason
-	5,  // 3: meridian.v1.Position.id:type_name -> meridian.v1.TransferId
-	1,  // 4: meridian.v1.ReadAt.kind:type_name -> meridian.v1.ReadAt.Kind
-	13, // 5: meridian.v1.Failure.invalid:type_name -> meridian.v1.Invalid
-	14, // 6: meridian.v1.Failure.refused:type_name -> meridian.v1.Refused
-	15, // 7: meridian.v1.Failure.unknown:type_name -> meridian.v1.Unknown
-	12, // 8: meridian.v1.Failure.half_applied:type_name -> meridian.v1.HalfApplied
-	2,  // 9: meridian.v1.Invalid.kind:type_name -> meridian.v1.Invalid.Kind
-	3,  // 10: meridian.v1.Refused.reason:type_name -> meridian.v1.Refused.Reason
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	17, // 2: meridian.v1.Transfer.metadata:type_name -> meridian.v1.Transfer.MetadataEntry
+	0,  // 3: meridian.v1.Outcome.reason:type_name -> meridian.v1.DeclineReason
+	5,  // 4: meridian.v1.Position.id:type_name -> meridian.v1.TransferId
+	1,  // 5: meridian.v1.ReadAt.kind:type_name -> meridian.v1.ReadAt.Kind
+	14, // 6: meridian.v1.Failure.invalid:type_name -> meridian.v1.Invalid
+	15, // 7: meridian.v1.Failure.refused:type_name -> meridian.v1.Refused
+	16, // 8: meridian.v1.Failure.unknown:type_name -> meridian.v1.Unknown
+	13, // 9: meridian.v1.Failure.half_applied:type_name -> meridian.v1.HalfApplied
+	2,  // 10: meridian.v1.Invalid.kind:type_name -> meridian.v1.Invalid.Kind
+	3,  // 11: meridian.v1.Refused.reason:type_name -> meridian.v1.Refused.Reason
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_types_proto_init() }
@@ -1425,7 +1532,7 @@ func file_meridian_v1_types_proto_init() {
 	}
 	file_meridian_v1_types_proto_msgTypes[3].OneofWrappers = []any{}
 	file_meridian_v1_types_proto_msgTypes[4].OneofWrappers = []any{}
-	file_meridian_v1_types_proto_msgTypes[7].OneofWrappers = []any{
+	file_meridian_v1_types_proto_msgTypes[8].OneofWrappers = []any{
 		(*Failure_Invalid)(nil),
 		(*Failure_Refused)(nil),
 		(*Failure_Unknown)(nil),
@@ -1437,7 +1544,7 @@ func file_meridian_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_types_proto_rawDesc), len(file_meridian_v1_types_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

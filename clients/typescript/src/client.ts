@@ -16,6 +16,7 @@ import { anyWallet, PATIENCE_MS, Request, Tries } from "./retry.js";
 import type * as v from "./values.js";
 
 const WALLETS_PER_OPENING = 1n << 17n;
+const NAMES_PER_CALL = 1000;
 const WRITES_UNDER_WAY = 4096;
 const TIMEOUT_MS_MAX = 2 ** 31 - 1;
 const ADDRESS = /^([\w.-]+|\[[\da-f:.]+\]):\d{1,5}$/i;
@@ -32,6 +33,12 @@ export interface Options {
   region?: number;
   /** For a request with all its tries, and for each part of a long answer. The default is 10 s. */
   timeoutMs?: number;
+}
+
+function callsOf<T>(all: T[]): T[][] {
+  const part = (_: unknown, call: number): T[] =>
+    all.slice(call * NAMES_PER_CALL, (call + 1) * NAMES_PER_CALL);
+  return Array.from({ length: Math.ceil(all.length / NAMES_PER_CALL) }, part);
 }
 
 function credentialsOf({ ca, token }: Options): Credentials | undefined {
@@ -104,27 +111,80 @@ export class Client {
    */
   async openWallets(first: bigint, last: bigint, terms: v.Terms): Promise<v.Opened> {
     if (wire.walletOf(last) < wire.walletOf(first)) throw wire.malformed("the range ends before it starts");
-    const job = {
-      currency: wire.currencyOf(terms.currency),
-      openingBalance: wire.signed("balance", terms.balance ?? 0n),
-      overdraftLimit: wire.signed("overdraftLimit", terms.overdraftLimit ?? 0n),
-      jobWallets: BigInt.asUintN(64, last - first + 1n) || last,
-    };
+    const job = { ...wire.termsOf(terms), jobWallets: BigInt.asUintN(64, last - first + 1n) || last };
     const opened = { timestamp: 0n, created: 0n };
     for (let start = first; start <= last; start += WALLETS_PER_OPENING) {
       const end = last - start < WALLETS_PER_OPENING ? last : start + WALLETS_PER_OPENING - 1n;
       const request = { ...job, ranges: [{ first: start, last: end }], seen: this.seen };
-      const reply = await this.#open(start, encode(calls.openWallets.input, request)).catch(
-        (error: Error) => {
-          const isPartial = start > first && (error instanceof Refused || error instanceof Denied);
-          throw isPartial ? new Unknown(`only some of the wallets are open: ${error.message}`) : error;
-        },
-      );
-      this.observe(reply.timestamp);
+      const reply = await this.#openPart(start, request, start === first);
       opened.created += reply.created;
       if (reply.timestamp > opened.timestamp) opened.timestamp = reply.timestamp;
     }
     return opened;
+  }
+
+  /**
+   * Gives each name's wallet, in the order asked, and opens those that have none yet. It too may be repeated,
+   * but is not atomic.
+   */
+  async openNamed(names: readonly string[], terms: v.Terms & { class?: string }): Promise<bigint[]> {
+    const [all, wallets] = [wire.textsOf("NAME", names), new Array<bigint>()];
+    const job = { ...wire.termsOf(terms), class: wire.shortTextOf("NAME", terms.class ?? "") };
+    for (const some of callsOf(all)) {
+      const request = { ...job, names: some, jobWallets: BigInt(all.length), seen: this.seen };
+      wallets.push(...(await this.#openPart(anyWallet(), request, wallets.length === 0)).wallets);
+    }
+    return wallets;
+  }
+
+  /** By name. It leaves out those that have no wallet. */
+  async resolve(names: readonly string[]): Promise<Map<string, v.NamedWallet>> {
+    const named = await this.#resolve(callsOf(wire.textsOf("NAME", names)).map((it) => ({ names: it })));
+    return new Map(named.map((it) => [it.name, it]));
+  }
+
+  /** By wallet. It leaves out those that have no name. */
+  async namesOf(wallets: readonly bigint[]): Promise<Map<bigint, v.NamedWallet>> {
+    const named = await this.#resolve(callsOf(wallets.map(wire.walletOf)).map((it) => ({ wallets: it })));
+    return new Map(named.map((it) => [it.wallet, it]));
+  }
+
+  async #resolve(requests: { names?: string[]; wallets?: bigint[] }[]): Promise<v.NamedWallet[]> {
+    const named = [];
+    for (const request of requests) {
+      const reply = await this.#read(calls.resolve, anyWallet(), { ...request, seen: this.seen });
+      named.push(...reply.wallets.map(decode.namedOf));
+    }
+    return named;
+  }
+
+  /**
+   * Every operation that has this key, confirmed or declined, oldest first. No other can ever commit at or below
+   * the snapshot's timestamp.
+   */
+  async find(key: string, at?: v.ReadAt): Promise<v.Snapshot<v.Decided>> {
+    const values: v.Decided[] = [];
+    for (let after: Position | undefined; ;) {
+      const request = { key: wire.shortTextOf("LABELS", key), at: wire.readAtOf(at), after, seen: this.seen };
+      const page = await this.#read(calls.find, anyWallet(), request);
+      this.observe(page.timestamp);
+      values.push(...page.found.flatMap((it) => (it.outcome ? [decode.decidedOf(it, it.outcome)] : [])));
+      if (!page.next) return { timestamp: page.timestamp, values };
+      [at, after] = [page.timestamp, page.next];
+    }
+  }
+
+  async #openPart(
+    near: bigint,
+    request: MessageInitShape<typeof calls.openWallets.input>,
+    isFirst: boolean,
+  ): Promise<OpenWalletsReply> {
+    const reply = await this.#open(near, encode(calls.openWallets.input, request)).catch((error: Error) => {
+      const isPartial = !isFirst && (error instanceof Refused || error instanceof Denied);
+      throw isPartial ? new Unknown(`only some of the wallets are open: ${error.message}`) : error;
+    });
+    this.observe(reply.timestamp);
+    return reply;
   }
 
   /** An opening may rightly take seconds, as it also would at a node that is cut off. A lookup tells them apart. */

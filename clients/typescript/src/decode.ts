@@ -15,6 +15,7 @@ import type {
   Leg,
   Limit,
   LineDetails,
+  NamedWallet,
   Operation,
   Posting,
   Recorded,
@@ -62,9 +63,18 @@ function legOf({ wallet, change }: Leg, currency = ""): Leg {
   return currency === "" ? { wallet, change } : { wallet, change, currency };
 }
 
+/** Without any, a request is sent again by the quickest way. */
+function labelsOf(keys: string[], metadata: Record<string, string>): Pick<Operation, "keys" | "metadata"> {
+  return keys.length + Object.keys(metadata).length === 0 ? {} : { keys, metadata };
+}
+
+export function namedOf({ wallet, name, class: walletClass }: types.NamedWallet): NamedWallet {
+  return { wallet, name, class: walletClass };
+}
+
 function requestOf(wire: operations.Operation): Operation | undefined {
-  const { kind, reference, validUntil } = wire;
-  const write = { ...identityOf(wire), reference, validUntil };
+  const { kind, reference, validUntil, keys, metadata } = wire;
+  const write = { ...identityOf(wire), reference, validUntil, ...labelsOf(keys, metadata) };
   const legsOf = (legs: operations.Operation_Leg[]): Leg[] => legs.map((it) => legOf(it, it.currency));
   switch (kind.case) {
     case "transfer": {
@@ -103,12 +113,19 @@ function recordedOf({ transfer, operation }: WireRecord): Recorded {
   const { owner, id } = identityOf(transfer);
   const [reference, steps] = [transfer?.reference ?? "", operation?.steps];
   const legs = transfer?.legs.map((leg, at) => legOf(leg, steps?.[at]?.currency ?? transfer.currency)) ?? [];
-  const request = (operation?.request && requestOf(operation.request)) ?? { id, owner, legs, reference };
+  const [keys, metadata] = [transfer?.keys ?? [], transfer?.metadata ?? {}];
+  const request = (operation?.request && requestOf(operation.request)) ?? {
+    id,
+    owner,
+    legs,
+    reference,
+    ...labelsOf(keys, metadata),
+  };
   const { RESERVE, RELEASE } = operations.RecordedOperation_Step_Action;
   const held = steps?.map(({ action, amount }) =>
     action === RESERVE ? amount : action === RELEASE ? -amount : 0n,
   );
-  return { owner, id, legs, reference, request, held };
+  return { owner, id, legs, reference, keys, metadata, request, held };
 }
 
 export function decidedOf(wire: WireRecord, { timestamp, declinedWallet, reason }: types.Outcome): Decided {
@@ -159,7 +176,8 @@ export function eventOf({ timestamp, cursor, currency, kind }: feed.Event): Even
   }
   if (kind.case === "opened") {
     const { wallets, openingBalance: balance, overdraftLimit } = kind.value;
-    return { timestamp, cursor, kind: "opened", wallets, terms: { currency, balance, overdraftLimit } };
+    const [terms, names] = [{ currency, balance, overdraftLimit }, kind.value.names.map(namedOf)];
+    return { timestamp, cursor, kind: "opened", wallets, terms, names };
   }
   return { timestamp, cursor, kind: kind.case === "complete" ? "complete" : "other" };
 }

@@ -16,11 +16,15 @@ import type {
   Period,
   ReadAt,
   Status,
+  Terms,
   Transfer,
 } from "./values.js";
 
 const LEGS_MAX = 1000;
 const REFERENCE_BYTES_MAX = 140;
+const [KEYS_MAX, METADATA_MAX, LABEL_BYTES_MAX] = [16, 32, 1024];
+/** Of a key or a name. */
+const TEXT_BYTES_MAX = 128;
 const CURRENCY_LENGTH_MAX = 5;
 const READ_WALLETS_MAX = 10_000;
 const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
@@ -88,10 +92,50 @@ export function currencyOf(code = ""): string {
   return code;
 }
 
-function referenceOf(text = ""): string {
+function checkText(what: string, text: string): void {
   if (typeof text !== "string" || /\p{Surrogate}/u.test(text)) {
-    throw malformed("the reference must be a string of whole characters");
+    throw malformed(`${what} must be a string of whole characters`);
   }
+}
+
+export function shortTextOf(kind: "LABELS" | "NAME", text: string): string {
+  const what = kind === "NAME" ? "a name or a class" : "a key";
+  checkText(what, text);
+  if (Buffer.byteLength(text) > TEXT_BYTES_MAX) throw new Invalid(kind, `${what} is too long`);
+  return text;
+}
+
+/** A string is refused, or each of its letters would be taken for one. */
+export function textsOf(kind: "LABELS" | "NAME", texts: readonly string[]): string[] {
+  if (typeof texts === "string") throw malformed("give keys and names as a list");
+  return [...texts].map((it) => shortTextOf(kind, it));
+}
+
+/** With how many wallets they count as, in the size of a batch. */
+function labelsOf(it: Operation): { keys: string[]; metadata: Record<string, string>; weight: number } {
+  if (it.metadata instanceof Map || typeof (it.metadata ?? {}) !== "object") {
+    throw malformed("give the metadata as a plain object");
+  }
+  const [keys, entries] = [textsOf("LABELS", it.keys ?? []), Object.entries(it.metadata ?? {})];
+  entries.flat().forEach((text) => checkText("each value of the metadata", text));
+  const bytes = Buffer.byteLength([...keys, ...entries.flat()].join(""));
+  if (keys.length > KEYS_MAX || entries.length > METADATA_MAX || bytes > LABEL_BYTES_MAX) {
+    const most = `${KEYS_MAX} keys and ${METADATA_MAX} entries of metadata`;
+    throw new Invalid("LABELS", `a write may have ${most}, with ${LABEL_BYTES_MAX} bytes in all`);
+  }
+  return { keys, metadata: Object.fromEntries(entries), weight: keys.length + entries.length + (bytes >> 6) };
+}
+
+export function termsOf(terms: Terms): { currency: string; openingBalance: bigint; overdraftLimit: bigint } {
+  return {
+    currency: currencyOf(terms.currency),
+    openingBalance: signed("balance", terms.balance ?? 0n),
+    overdraftLimit: signed("overdraftLimit", terms.overdraftLimit ?? 0n),
+  };
+}
+
+function referenceOf(text = ""): string {
+  checkText("the reference", text);
   if (text !== "" && Buffer.byteLength(text) > REFERENCE_BYTES_MAX) {
     throw new Invalid("REFERENCE_TOO_LONG", `the reference is longer than ${REFERENCE_BYTES_MAX} bytes`);
   }
@@ -129,7 +173,9 @@ function isPlain(it: Operation): it is Transfer {
     (it.kind === undefined || it.kind === "transfer") &&
     !it.refunds &&
     !it.privileged &&
-    it.validUntil === undefined
+    it.validUntil === undefined &&
+    it.keys === undefined &&
+    it.metadata === undefined
   );
 }
 
@@ -148,8 +194,9 @@ export function writeOf(it: Operation): CheckedWrite {
   const [kind, usualOwner] = kindOf(it, legs);
   const owner = named ?? usualOwner ?? firstPayer(legs);
   const validUntil = it.validUntil === undefined ? undefined : signed("validUntil", it.validUntil);
-  const operation = create(pb.OperationSchema, { id, owner, kind, validUntil, reference });
-  return { type: "operation", owner, weight: 2 + legs.length, operation };
+  const { keys, metadata, weight } = labelsOf(it);
+  const operation = create(pb.OperationSchema, { id, owner, kind, validUntil, reference, keys, metadata });
+  return { type: "operation", owner, weight: 2 + legs.length + weight, operation };
 }
 
 type Kind = MessageInitShape<typeof pb.OperationSchema>["kind"];

@@ -38,6 +38,7 @@ export function unsent(miss: Miss): Miss {
   return { ...miss, noEffect: true, isUnsent: true };
 }
 
+const DENIALS = [Invalid_Kind.DEBIT_DENIED, Invalid_Kind.READ_DENIED, Invalid_Kind.NOT_PERMITTED];
 const CLOCK_REFUSALS = [
   Refused_Reason.CLOCK_UNSYNCHRONISED,
   Refused_Reason.CLOCK_TOO_UNCERTAIN,
@@ -51,7 +52,7 @@ export function said(address: string, word: Failure | undefined): Miss {
   switch (word?.class.case) {
     case "invalid": {
       const { kind, wallet, timestamp } = word.class.value;
-      const isDenial = kind === Invalid_Kind.DEBIT_DENIED || kind === Invalid_Kind.NOT_PERMITTED;
+      const isDenial = DENIALS.includes(kind);
       const name = Invalid_Kind[kind] ?? "UNSPECIFIED";
       const permanent = isDenial ? new Denied(why) : new Invalid(name, why, wallet, timestamp);
       return { message, noEffect: true, permanent };

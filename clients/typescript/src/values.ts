@@ -33,6 +33,10 @@ export interface Write {
   reference?: string;
   /** The last timestamp at which it may commit. Give the same on every try. */
   validUntil?: bigint;
+  /** What `find` finds it by, such as "order:17". At most 16, of up to 128 bytes each. */
+  keys?: readonly string[];
+  /** At most 32 entries. With the keys they have at most 1,024 bytes. */
+  metadata?: Readonly<Record<string, string>>;
 }
 
 export interface Transfer extends Write {
@@ -130,6 +134,14 @@ export interface Opened {
   created: bigint;
 }
 
+/** Neither its name nor its class ever changes, so it may be cached. */
+export interface NamedWallet {
+  wallet: bigint;
+  name: string;
+  /** Empty if it has none. */
+  class: string;
+}
+
 /** It contains true time. */
 export interface Interval {
   earliest: bigint;
@@ -172,6 +184,8 @@ export interface Recorded extends Identity<bigint> {
   /** What it posts if it is confirmed. A hold's are all zero. */
   legs: Leg[];
   reference: string;
+  keys: string[];
+  metadata: Record<string, string>;
   /** As it was sent. */
   request: Operation;
   /** How it changes what each leg's wallet has held. A plain transfer has none. */
@@ -227,7 +241,7 @@ export interface Commit {
 /** `timestamp` is its place in the feed. After `complete`, nothing more comes at or below that. */
 export type Event = { timestamp: bigint; cursor: string } & (
   | { kind: "decided"; currency: string; decided: Decided }
-  | { kind: "opened"; wallets: bigint[]; terms: Required<Terms> }
+  | { kind: "opened"; wallets: bigint[]; terms: Required<Terms>; names: NamedWallet[] }
   | { kind: "complete" | "other" }
 );
 

@@ -27,8 +27,10 @@ from meridian._values import (
     Audit,
     Commit,
     Failed,
+    Found,
     Interval,
     Lookup,
+    NamedWallet,
     Opened,
     OpenHold,
     Operation,
@@ -50,6 +52,8 @@ from meridian.v1 import operations_pb2 as operations
 from meridian.v1 import types_pb2 as pb
 
 _WALLETS_PER_CALL = 1 << 17
+_NAMES_PER_CALL = 1_000
+_NAME_BYTES_MAX = 128
 _TRANSFERS_PER_STEP = 1_024
 _STEPS_UNDER_WAY = 4
 
@@ -198,16 +202,78 @@ class AsyncClient:
         for first, request in _openings(wallets):
             request.currency, request.job_wallets = currency, job_wallets
             request.opening_balance, request.overdraft_limit = balance, overdraft_limit
-            tries = Tries(first, self._deadline(), writes=True)
-            try:
-                reply = await _calls.open_wallets(self._session().links, tries, request)
-            except (Denied, Refused) as error:
-                if opened.timestamp:
-                    raise Unknown(f"only some of the wallets are open: {error}") from None
-                raise
-            self._note(reply.timestamp)
+            reply = await self._open(first, request, is_first=not opened.timestamp)
             opened = Opened(max(opened.timestamp, reply.timestamp), opened.created + reply.created)
         return opened
+
+    async def open_named(
+        self,
+        names: Iterable[str],
+        currency: str,
+        balance: int = 0,
+        overdraft_limit: int = 0,
+        *,
+        wallet_class: str = "",
+    ) -> dict[str, int]:
+        """Each name's wallet. It opens those that have none yet, and is not atomic either."""
+        names, wallets = _checked_names(names), list[int]()
+        for start in range(0, len(names), _NAMES_PER_CALL):
+            request = ledger.OpenWalletsRequest(
+                names=names[start : start + _NAMES_PER_CALL],
+                currency=currency,
+                opening_balance=balance,
+                overdraft_limit=overdraft_limit,
+                job_wallets=len(names),
+            )
+            setattr(request, "class", wallet_class)
+            wallets += (await self._open(random.getrandbits(64), request, not wallets)).wallets
+        return dict(zip(names, wallets, strict=True))
+
+    async def _open(
+        self, near: int, request: ledger.OpenWalletsRequest, is_first: bool
+    ) -> ledger.OpenWalletsReply:
+        tries = Tries(near, self._deadline(), writes=True)
+        try:
+            reply = await _calls.open_wallets(self._session().links, tries, request)
+        except (Denied, Refused) as error:
+            if is_first:
+                raise
+            raise Unknown(f"only some of the wallets are open: {error}") from None
+        self._note(reply.timestamp)
+        return reply
+
+    async def resolve(self, names: Iterable[str]) -> dict[str, NamedWallet]:
+        """By name. It leaves out those that have no wallet."""
+        return {it.name: it for it in await self._resolve("names", _checked_names(names))}
+
+    async def names_of(self, wallets: Iterable[int]) -> dict[int, NamedWallet]:
+        """By wallet. It leaves out those that have no name."""
+        return {it.wallet: it for it in await self._resolve("wallets", list(wallets))}
+
+    async def _resolve(self, field: str, asked: Sequence[Any]) -> list[NamedWallet]:
+        named: list[NamedWallet] = []
+        for start in range(0, len(asked), _NAMES_PER_CALL):
+            request = ledger.ResolveRequest()
+            getattr(request, field).extend(asked[start : start + _NAMES_PER_CALL])
+            links, tries = self._session().links, Tries(random.getrandbits(64), self._deadline())
+            reply = await _calls.read(links, tries, "Resolve", request, ledger.NamesReply)
+            named += map(_wire.decode_named, reply.wallets)
+        return named
+
+    async def find(self, key: str, at: ReadAt = None) -> Found:
+        """Every operation that has this key, confirmed or declined, in one snapshot."""
+        if len(str.encode(key)) > _NAME_BYTES_MAX:
+            raise Invalid(f"a key has at most {_NAME_BYTES_MAX} bytes", "LABELS")
+        request, found = ledger.FindRequest(key=key, at=_wire.encode_at(at)), list[Lookup]()
+        while True:
+            links, tries = self._session().links, Tries(random.getrandbits(64), self._deadline())
+            page = await _calls.read(links, tries, "Find", request, ledger.FindReply)
+            self._note(page.timestamp)
+            found += map(_operations.decode_final, page.found)
+            if not page.HasField("next"):
+                return Found(page.timestamp, found)
+            request.at.CopyFrom(_wire.encode_at(page.timestamp))
+            request.after.CopyFrom(page.next)
 
     async def transfer(self, transfer: Transfer) -> Outcome:
         """A decline is an outcome, not an error. After `Unknown`, send the same transfer again."""
@@ -252,9 +318,7 @@ class AsyncClient:
         reply = await _calls.read(links, tries, "Lookup", request, ledger.LookupReply)
         if reply.state == ledger.LookupReply.STATE_FINAL:
             self._note(reply.outcome.timestamp)
-            transfer = _wire.decode_transfer(reply.transfer)
-            details = _operations.decode_details(reply.operation)
-            return Lookup("final", transfer, _wire.decode_outcome(reply.outcome), details)
+            return _operations.decode_final(reply)
         if reply.state == ledger.LookupReply.STATE_NOTHING:
             self._note(reply.timestamp)
             return Lookup("nothing", timestamp=reply.timestamp)
@@ -427,6 +491,13 @@ class AsyncClient:
                 for run in part.balances:
                     currencies = itertools.repeat(run.currency)
                     yield map(WalletBalance, run.wallets, currencies, run.balances)
+
+
+def _checked_names(names: Iterable[str]) -> list[str]:
+    names = _wire.checked_texts("names", names)
+    if any(len(str.encode(name)) > _NAME_BYTES_MAX for name in names):
+        raise Invalid(f"a name has at most {_NAME_BYTES_MAX} bytes", "NAME")
+    return names
 
 
 def _audit_rows(part: ledger.AuditPart) -> int:

@@ -108,7 +108,7 @@ class Batcher:
     def _send_pile(self, node: Node, pile: list[Item]) -> None:
         start = weight = 0
         for end, item in enumerate(pile, 1):
-            weight += len(item.wallets) + 1
+            weight += len(item.wallets) + item.label_weight + 1
             if weight >= _WALLETS_PER_BATCH or end == len(pile):
                 if self._links.is_ready(node):
                     self._send(node, pile[start:end])

@@ -16,8 +16,10 @@ from meridian._values import (
     Audit,
     Commit,
     Failed,
+    Found,
     Interval,
     Lookup,
+    NamedWallet,
     Opened,
     OpenHold,
     Operation,
@@ -31,6 +33,7 @@ from meridian._values import (
     WalletBalance,
     Wallets,
 )
+from meridian._wire import checked_texts
 
 _T = TypeVar("_T")
 
@@ -129,6 +132,31 @@ class Client:
         # An iterator, such as a database's cursor, may block or belong to this thread.
         wallets = wallets if isinstance(wallets, range) else list(wallets)
         return _run(self._inner.open_wallets(wallets, currency, balance, overdraft_limit))
+
+    def open_named(
+        self,
+        names: Iterable[str],
+        currency: str,
+        balance: int = 0,
+        overdraft_limit: int = 0,
+        *,
+        wallet_class: str = "",
+    ) -> dict[str, int]:
+        """Each name's wallet. It opens those that have none yet, and is not atomic either."""
+        names, terms = checked_texts("names", names), (currency, balance, overdraft_limit)
+        return _run(self._inner.open_named(names, *terms, wallet_class=wallet_class))
+
+    def resolve(self, names: Iterable[str]) -> dict[str, NamedWallet]:
+        """By name. It leaves out those that have no wallet."""
+        return _run(self._inner.resolve(checked_texts("names", names)))
+
+    def names_of(self, wallets: Iterable[int]) -> dict[int, NamedWallet]:
+        """By wallet. It leaves out those that have no name."""
+        return _run(self._inner.names_of(list(wallets)))
+
+    def find(self, key: str, at: ReadAt = None) -> Found:
+        """Every operation that has this key, confirmed or declined, in one snapshot."""
+        return _run(self._inner.find(key, at))
 
     def transfer(self, transfer: Transfer) -> Outcome:
         """A decline is an outcome, not an error. After `Unknown`, send the same transfer again."""

@@ -1,11 +1,11 @@
 """The feed's events. Each has its place in the feed as `timestamp`, and a `cursor` for `after`."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeAlias
 
 from meridian import _operations, _wire
-from meridian._values import Details, Outcome, Transfer
+from meridian._values import Details, NamedWallet, Outcome, Transfer
 from meridian.v1 import ledger_pb2 as ledger
 
 
@@ -32,6 +32,8 @@ class Opening:
     wallets: list[int]
     balance: int
     overdraft_limit: int
+    names: list[NamedWallet] = field(default_factory=list)
+    """Those of the wallets that have names."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,6 +58,7 @@ def decode(part: ledger.FeedPart) -> Iterator[Event]:
                 yield Decided(*place, event.currency, transfer, outcome, details)
             case "opened":
                 terms = event.opened.opening_balance, event.opened.overdraft_limit
-                yield Opening(*place, event.currency, list(event.opened.wallets), *terms)
+                names = list(map(_wire.decode_named, event.opened.names))
+                yield Opening(*place, event.currency, list(event.opened.wallets), *terms, names)
             case "complete":
                 yield Complete(*place)

@@ -2,7 +2,7 @@
 
 import asyncio
 from array import array
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice, repeat
 from typing import Any
 
@@ -14,6 +14,7 @@ from meridian.v1 import ledger_pb2 as ledger
 
 _LEGS_MAX = 1_000
 _REFERENCE_BYTES_MAX = 140
+_KEYS_MAX, _METADATA_MAX, _LABEL_BYTES_MAX = 16, 32, 1_024
 _READ_WALLETS_MAX = 10_000
 _WORD = (1 << 64) - 1
 _MILLIS_MAX = (1 << 32) - 1
@@ -40,6 +41,8 @@ class Item(Tries):
     wallets: "array[int]"
     results: Results
     index: int
+    label_weight = 0
+    """How many wallets its keys and metadata count as, in the size of a batch."""
     has_ended = False
     open_tries = 0
     """Those that may still be answered."""
@@ -72,6 +75,14 @@ def _check_texts(reference: str, currency: str) -> None:
         raise Invalid(message, "REFERENCE_TOO_LONG")
     if len(str.encode(currency)) > _REFERENCE_BYTES_MAX:
         raise Invalid("a currency is a short code, such as EUR", "CURRENCY_CODE")
+
+
+def _label_weight(keys: Sequence[str], metadata: Mapping[str, str]) -> int:
+    size = len("".join(chain(keys, metadata, metadata.values())).encode())
+    if len(keys) > _KEYS_MAX or len(metadata) > _METADATA_MAX or size > _LABEL_BYTES_MAX:
+        limits = f"{_KEYS_MAX} keys and {_METADATA_MAX} entries of metadata"
+        raise Invalid(f"a write may have {limits}, with {_LABEL_BYTES_MAX} bytes in all", "LABELS")
+    return len(keys) + len(metadata) + size // 64
 
 
 class Payment(Item):
@@ -117,6 +128,8 @@ class Application(Item):
         if len(legs) > _LEGS_MAX:
             raise _leg_count(len(legs))
         _check_texts(wire.reference, max((leg.currency for leg in legs), key=len, default=""))
+        if wire.keys or wire.metadata:
+            self.label_weight = _label_weight(wire.keys, wire.metadata)
         self.wallets = _numbers("Q", [wire.owner, *(leg.wallet for leg in legs)])
         super().__init__(wire.owner, deadline, writes=True)
 

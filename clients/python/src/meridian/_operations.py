@@ -14,6 +14,7 @@ from meridian._values import (
     Hold,
     Identity,
     Limit,
+    Lookup,
     OpenHold,
     Operation,
     Status,
@@ -21,6 +22,7 @@ from meridian._values import (
     Void,
     Wallet,
 )
+from meridian.v1 import feed_pb2
 from meridian.v1 import ledger_pb2 as ledger
 from meridian.v1 import operations_pb2 as pb
 
@@ -65,7 +67,8 @@ def default_owner(legs: Mapping[int, int]) -> int:
 
 def is_plain(transfer: Transfer) -> bool:
     is_special = transfer.currencies or transfer.refunds or transfer.privileged
-    return not is_special and transfer.valid_until is None
+    has_labels = transfer.keys or transfer.metadata
+    return not is_special and not has_labels and transfer.valid_until is None
 
 
 def _identity(identity: Identity) -> pb.Identity:
@@ -82,6 +85,9 @@ def _legs(it: Transfer | Hold | Capture, others: str | None = None) -> Iterable[
 def encode(it: Operation) -> pb.Operation:
     """Its owner is always set."""
     wire = pb.Operation(id=_wire.encode_id(it.id), reference=it.reference)
+    if it.keys or it.metadata:
+        wire.keys.extend(_wire.checked_texts("keys", it.keys))
+        wire.metadata.update(it.metadata or {})
     if it.valid_until is not None:
         wire.valid_until = _wire.encode_time(it.valid_until)
     match it:
@@ -148,6 +154,7 @@ def _decode_request(wire: pb.Operation) -> Operation:
         "id": _wire.decode_id(wire.id),
         "reference": wire.reference,
         "valid_until": wire.valid_until or None,
+        **_wire.decode_labels(wire),
     }
     legs: dict[str, Any] = {
         "legs": {leg.wallet: leg.change for leg in asked},
@@ -189,6 +196,11 @@ def decode_details(wire: pb.RecordedOperation) -> Details | None:
     held = {it.wallet: signs[it.action] * it.amount for it in wire.steps if it.action in signs}
     currencies = {it.wallet: it.currency for it in wire.steps}
     return Details(_decode_request(wire.request), currencies, held)
+
+
+def decode_final(wire: ledger.LookupReply | feed_pb2.Event.Decided) -> Lookup:
+    transfer, outcome = _wire.decode_transfer(wire.transfer), _wire.decode_outcome(wire.outcome)
+    return Lookup("final", transfer, outcome, decode_details(wire.operation))
 
 
 def decode_commit(wire: ledger.Commit) -> Commit:

@@ -59,7 +59,7 @@ class TryFailed(Exception):
         message = f"{node.name}: {failure.message}"
         if failure.HasField("invalid"):
             kind = _KINDS.get(failure.invalid.kind, "UNSPECIFIED")
-            if kind in ("DEBIT_DENIED", "NOT_PERMITTED"):
+            if kind in ("DEBIT_DENIED", "READ_DENIED", "NOT_PERMITTED"):
                 return cls(message, no_effect=True, permanent=Denied(failure.message))
             wallet = failure.invalid.wallet if kind in _NAMES_WALLET.split() else None
             error = Invalid(failure.message, kind, wallet, failure.invalid.timestamp or None)

@@ -3,7 +3,7 @@
 import enum
 import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from typing import Final, Literal, NamedTuple, TypeAlias
@@ -55,6 +55,10 @@ class Transfer:
     """It may pass a limit or a freeze, as a chargeback must. Its token must allow that."""
     valid_until: int | datetime | None = None
     """It never commits after this. Give the same on every try."""
+    keys: Sequence[str] = ()
+    """What `find` finds it by, such as "order:17". At most 16, of up to 128 bytes each."""
+    metadata: Mapping[str, str] | None = None
+    """At most 32 entries. With the keys they have at most 1,024 bytes."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,6 +73,8 @@ class Hold:
     currencies: Mapping[int, str] | None = None
     reference: str = ""
     valid_until: int | datetime | None = None
+    keys: Sequence[str] = ()
+    metadata: Mapping[str, str] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,6 +91,8 @@ class Capture:
     valid_until: int | datetime | None = None
     owner: int | None = None
     """One of the legs' wallets. By default the hold's owner."""
+    keys: Sequence[str] = ()
+    metadata: Mapping[str, str] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -97,6 +105,8 @@ class Void:
     valid_until: int | datetime | None = None
     owner: int | None = None
     """One of the hold's wallets. By default its owner."""
+    keys: Sequence[str] = ()
+    metadata: Mapping[str, str] | None = None
 
 
 Status: TypeAlias = Literal["open", "debits-frozen", "credits-frozen", "frozen", "closed"]
@@ -125,6 +135,8 @@ class Amendment:
     max_balance: int | None = None
     debit_limit: DebitLimit | None = None
     remove_limit: Limit | None = None
+    keys: Sequence[str] = ()
+    metadata: Mapping[str, str] | None = None
 
 
 Operation: TypeAlias = Transfer | Hold | Capture | Void | Amendment
@@ -217,6 +229,28 @@ class Opened:
     timestamp: int
     created: int
     """How many wallets were new. After a retry it may be too low."""
+
+
+@dataclass(frozen=True, slots=True)
+class NamedWallet:
+    """Neither its name nor its class ever changes, so it may be cached."""
+
+    wallet: int
+    name: str
+    wallet_class: str
+
+
+@dataclass(frozen=True, slots=True)
+class Found:
+    """The operations that have a key. It is true if there are any, even declined ones."""
+
+    timestamp: int
+    """No other can ever commit at or below this."""
+    operations: Sequence[Lookup]
+    """Oldest first."""
+
+    def __bool__(self) -> bool:
+        return bool(self.operations)
 
 
 @dataclass(frozen=True, slots=True)

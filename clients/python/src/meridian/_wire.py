@@ -3,6 +3,7 @@
 import operator
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
+from typing import Any
 
 from meridian._values import (
     LEASED,
@@ -10,6 +11,7 @@ from meridian._values import (
     After,
     Identity,
     LineDetails,
+    NamedWallet,
     Outcome,
     Posting,
     ReadAt,
@@ -49,7 +51,24 @@ def decode_id(id: pb.TransferId) -> int:
 
 def decode_transfer(wire: pb.Transfer) -> Transfer:
     legs = {leg.wallet: leg.change for leg in wire.legs}
-    return Transfer(decode_id(wire.id), legs, wire.owner, wire.currency or None, wire.reference)
+    fields = decode_id(wire.id), legs, wire.owner, wire.currency or None, wire.reference
+    return Transfer(*fields, **decode_labels(wire))
+
+
+def decode_labels(wire: pb.Transfer | operations.Operation) -> dict[str, Any]:
+    if not wire.keys and not wire.metadata:
+        return {}
+    return {"keys": tuple(wire.keys), "metadata": dict(wire.metadata) or None}
+
+
+def checked_texts(what: str, texts: Iterable[str]) -> list[str]:
+    if isinstance(texts, str):
+        raise TypeError(f"give the {what} as a list, or each letter would be taken for one")
+    return list(texts)
+
+
+def decode_named(wire: pb.NamedWallet) -> NamedWallet:
+    return NamedWallet(wire.wallet, wire.name, getattr(wire, "class"))
 
 
 def decode_posting(wire: ledger.StatementLine, has_reference: bool = True) -> Posting:

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import meridian.v1.Types;
 
 /** What the calls of a {@link Client} give. */
 public final class Answers {
@@ -32,6 +33,18 @@ public final class Answers {
     record Declined(
         Instant time, Transfer transfer, long wallet, String reason, Optional<Details> details)
         implements Found {}
+  }
+
+  /** The operations that have a key, oldest first. No other can ever commit by {@code time}. */
+  public record Matches(Instant time, List<Found> operations) {}
+
+  /** Neither its name nor its class ever changes, so it may be cached. */
+  public record NamedWallet(long wallet, String name, String walletClass) {
+    static List<NamedWallet> decode(List<Types.NamedWallet> wire) {
+      return wire.stream()
+          .map(it -> new NamedWallet(it.getWallet(), it.getName(), it.getClass_()))
+          .toList();
+    }
   }
 
   /** A row of the journal. */

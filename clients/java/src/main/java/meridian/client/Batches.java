@@ -109,7 +109,9 @@ final class Batches {
           .setOperation(item.operation.toBuilder().setSeen(seen))
           .setMillisLeft(millisLeft);
       // A batch may have only half as many operations as wallets.
-      return 1 + OperationCodec.legsOf(item.operation).size();
+      int labels = item.operation.getKeysCount() + item.operation.getMetadataCount();
+      int labelWeight = labels == 0 ? 0 : labels + item.operation.getSerializedSize() / 64;
+      return 1 + OperationCodec.legsOf(item.operation).size() + labelWeight;
     }
     Transfer transfer = item.transfer;
     if (transfer == null) {

@@ -19,12 +19,15 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.client.Answers.Audit;
 import meridian.client.Answers.Commit;
 import meridian.client.Answers.Found;
 import meridian.client.Answers.Interval;
+import meridian.client.Answers.Matches;
+import meridian.client.Answers.NamedWallet;
 import meridian.client.Answers.OpenHold;
 import meridian.client.Answers.Opened;
 import meridian.client.Answers.Posting;
@@ -40,6 +43,7 @@ import meridian.v1.LedgerGrpc;
 import meridian.v1.LedgerOuterClass;
 import meridian.v1.LedgerOuterClass.AuditPart;
 import meridian.v1.LedgerOuterClass.AuditRequest;
+import meridian.v1.LedgerOuterClass.FindRequest;
 import meridian.v1.LedgerOuterClass.JournalPart;
 import meridian.v1.LedgerOuterClass.JournalRequest;
 import meridian.v1.LedgerOuterClass.LookupReply;
@@ -47,6 +51,7 @@ import meridian.v1.LedgerOuterClass.LookupRequest;
 import meridian.v1.LedgerOuterClass.NowRequest;
 import meridian.v1.LedgerOuterClass.OpenWalletsReply;
 import meridian.v1.LedgerOuterClass.OpenWalletsRequest;
+import meridian.v1.LedgerOuterClass.ResolveRequest;
 import meridian.v1.LedgerOuterClass.SettledBalancesRequest;
 import meridian.v1.LedgerOuterClass.StatementPart;
 import meridian.v1.LedgerOuterClass.StatementRequest;
@@ -64,6 +69,8 @@ import meridian.v1.Types;
 public final class Client implements AutoCloseable {
   private static final int LEGS_MAX = 1_000;
   private static final int REFERENCE_BYTES_MAX = 140;
+  private static final int TEXT_BYTES_MAX = 128;
+  private static final int NAMES_PER_CALL = 1_000;
   private static final int READ_WALLETS_MAX = 10_000;
   private static final long WALLETS_PER_OPENING = 1 << 17;
   private static final int TRANSFERS_UNDER_WAY = 4_096;
@@ -103,7 +110,7 @@ public final class Client implements AutoCloseable {
   /** Its earliest is above every transfer that was confirmed before the call. */
   public CompletableFuture<Interval> now() {
     var request = NowRequest.newBuilder().setSeen(links.seen.get()).build();
-    return read(ThreadLocalRandom.current().nextLong(), LedgerGrpc.getNowMethod(), request)
+    return read(anyWallet(), LedgerGrpc.getNowMethod(), request)
         .thenApply(now -> new Interval(observed(now.getEarliest()), instant(now.getLatest())));
   }
 
@@ -134,9 +141,21 @@ public final class Client implements AutoCloseable {
             : first + WALLETS_PER_OPENING - 1;
     var request =
         job.toBuilder().addRanges(WalletRange.newBuilder().setFirst(first).setLast(end)).build();
+    return openNear(first, request)
+        .thenCompose(
+            reply -> {
+              var opened = new Opened(observed(reply.getTimestamp()), reply.getCreated());
+              return end == last
+                  ? CompletableFuture.completedFuture(opened)
+                  : afterAnOpening(open(job, end + 1, last))
+                      .thenApply(rest -> joined(opened, rest));
+            });
+  }
+
+  private CompletableFuture<OpenWalletsReply> openNear(long wallet, OpenWalletsRequest request) {
     var lookup =
         LookupRequest.newBuilder()
-            .setOwner(first)
+            .setOwner(wallet)
             .setId(Transfer.encode(UUID.randomUUID()))
             .build();
     // An opening may rightly take seconds, as it also would at a node that is cut off. A lookup
@@ -163,34 +182,129 @@ public final class Client implements AutoCloseable {
               open,
               why -> it.fail(why.withNoEffect(true)));
         };
-    return requests
-        .start(first, true, true, send)
-        .thenCompose(
-            reply -> {
-              var opened = new Opened(observed(reply.getTimestamp()), reply.getCreated());
-              return end == last
-                  ? CompletableFuture.completedFuture(opened)
-                  : open(job, end + 1, last).handle((rest, error) -> joined(opened, rest, error));
-            });
+    return requests.start(wallet, true, true, send);
   }
 
-  private static Opened joined(Opened first, Opened rest, Throwable error) {
-    if (error != null) {
-      Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-      throw new CompletionException(
-          cause instanceof MeridianException.Refused || cause instanceof MeridianException.Denied
-              ? new MeridianException.Unknown(
-                  "only some of the wallets are open: " + cause.getMessage())
-              : cause);
-    }
+  /** For the rest of a job whose first call has opened wallets. */
+  private static <T> CompletableFuture<T> afterAnOpening(CompletableFuture<T> rest) {
+    return rest.exceptionally(
+        error -> {
+          Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+          throw new CompletionException(
+              cause instanceof MeridianException.Refused
+                      || cause instanceof MeridianException.Denied
+                  ? new MeridianException.Unknown(
+                      "only some of the wallets are open: " + cause.getMessage())
+                  : cause);
+        });
+  }
+
+  private static Opened joined(Opened first, Opened rest) {
     return new Opened(
         first.time().isAfter(rest.time()) ? first.time() : rest.time(),
         first.created() + rest.created());
   }
 
+  /**
+   * Gives each name's wallet, in the order asked, and opens those that have none yet. The class may
+   * be empty. It too may be repeated, but is not atomic.
+   */
+  public CompletableFuture<List<Long>> openNamed(
+      List<String> names, String walletClass, String currency, long balance, long overdraftLimit) {
+    if (names.stream().anyMatch(Client::isTooLong)) {
+      return invalid("NAME", "a name has at most " + TEXT_BYTES_MAX + " bytes");
+    }
+    var job =
+        OpenWalletsRequest.newBuilder()
+            .setClass_(walletClass)
+            .setCurrency(currency)
+            .setOpeningBalance(balance)
+            .setOverdraftLimit(overdraftLimit)
+            .setJobWallets(names.size())
+            .setSeen(links.seen.get())
+            .build();
+    return inCalls(
+        names,
+        (some, isFirst) -> {
+          var reply = openNear(anyWallet(), job.toBuilder().addAllNames(some).build());
+          return (isFirst ? reply : afterAnOpening(reply))
+              .thenApply(
+                  it -> {
+                    links.observe(it.getTimestamp());
+                    return it.getWalletsList();
+                  });
+        });
+  }
+
+  /** The wallets of those names that have one. */
+  public CompletableFuture<List<NamedWallet>> resolve(List<String> names) {
+    if (names.stream().anyMatch(Client::isTooLong)) {
+      return invalid("NAME", "a name has at most " + TEXT_BYTES_MAX + " bytes");
+    }
+    return inCalls(names, (some, isFirst) -> named(ResolveRequest.newBuilder().addAllNames(some)));
+  }
+
+  /** The names of those wallets that have one. */
+  public CompletableFuture<List<NamedWallet>> namesOf(List<Long> wallets) {
+    return inCalls(
+        wallets, (some, isFirst) -> named(ResolveRequest.newBuilder().addAllWallets(some)));
+  }
+
+  private CompletableFuture<List<NamedWallet>> named(ResolveRequest.Builder request) {
+    return read(
+            anyWallet(), LedgerGrpc.getResolveMethod(), request.setSeen(links.seen.get()).build())
+        .thenApply(it -> NamedWallet.decode(it.getWalletsList()));
+  }
+
+  /** Makes one call after another, and tells each whether it is the first. */
+  private static <A, R> CompletableFuture<List<R>> inCalls(
+      List<A> asked, BiFunction<List<A>, Boolean, CompletableFuture<List<R>>> call) {
+    var all = new ArrayList<R>();
+    var done = CompletableFuture.completedFuture(false);
+    for (int start = 0; start < asked.size(); start += NAMES_PER_CALL) {
+      var some = List.copyOf(asked.subList(start, Math.min(start + NAMES_PER_CALL, asked.size())));
+      boolean isFirst = start == 0;
+      done = done.thenCompose(it -> call.apply(some, isFirst)).thenApply(all::addAll);
+    }
+    return done.thenApply(it -> all);
+  }
+
+  /** Every operation that has this key, confirmed or declined, in one snapshot. */
+  public CompletableFuture<Matches> find(String key, ReadAt at) {
+    if (isTooLong(key)) {
+      return invalid("LABELS", "a key has at most " + TEXT_BYTES_MAX + " bytes");
+    }
+    var first = FindRequest.newBuilder().setKey(key).setAt(at.wire).setSeen(links.seen.get());
+    return findRest(first, new ArrayList<>());
+  }
+
+  private CompletableFuture<Matches> findRest(FindRequest.Builder request, List<Found> all) {
+    return read(anyWallet(), LedgerGrpc.getFindMethod(), request.build())
+        .thenCompose(
+            page -> {
+              for (var it : page.getFoundList()) {
+                all.add(decided(it.getTransfer(), it.getOperation(), it.getOutcome()));
+              }
+              Instant time = observed(page.getTimestamp());
+              request.setAt(ReadAt.time(time).wire).setAfter(page.getNext());
+              return page.hasNext()
+                  ? findRest(request, all)
+                  : CompletableFuture.completedFuture(new Matches(time, all));
+            });
+  }
+
+  private static boolean isTooLong(String text) {
+    return text.getBytes(UTF_8).length > TEXT_BYTES_MAX;
+  }
+
+  private static long anyWallet() {
+    return ThreadLocalRandom.current().nextLong();
+  }
+
   /** Succeeds only if the money has moved. After Unknown, send the same transfer again. */
   public CompletableFuture<Instant> transfer(Transfer transfer) {
-    if (transfer.legs().stream().anyMatch(leg -> !leg.currency().isEmpty())) {
+    if (!transfer.labels().isEmpty()
+        || transfer.legs().stream().anyMatch(leg -> !leg.currency().isEmpty())) {
       return apply(Operation.of(transfer));
     }
     return write(
@@ -203,6 +317,10 @@ public final class Client implements AutoCloseable {
 
   /** The same for a hold, a capture, a void, a refund or a change of terms. */
   public CompletableFuture<Instant> apply(Operation operation) {
+    if (!operation.labels().isEmpty() && !operation.labels().fit()) {
+      return invalid(
+          "LABELS", "a write may have 16 keys and 32 entries of metadata, with 1,024 bytes in all");
+    }
     Operations.Operation wire;
     try {
       wire = OperationCodec.encode(operation);

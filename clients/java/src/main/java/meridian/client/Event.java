@@ -3,6 +3,7 @@ package meridian.client;
 import java.time.Instant;
 import java.util.List;
 import meridian.client.Answers.Found;
+import meridian.client.Answers.NamedWallet;
 
 /** Something in the feed. */
 public sealed interface Event {
@@ -15,14 +16,15 @@ public sealed interface Event {
   /** An operation was confirmed or declined. The currency is that of its owner. */
   record Decided(Instant time, String cursor, String currency, Found found) implements Event {}
 
-  /** Wallets of one group that were opened together. */
+  /** Wallets of one group that were opened together. The names are of those that have one. */
   record Opening(
       Instant time,
       String cursor,
       String currency,
       List<Long> wallets,
       long balance,
-      long overdraftLimit)
+      long overdraftLimit,
+      List<NamedWallet> names)
       implements Event {}
 
   /** A watermark: nothing more comes at or before its time. */

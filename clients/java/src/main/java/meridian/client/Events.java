@@ -33,7 +33,8 @@ final class Events {
               wire.getCurrency(),
               opened.getWalletsList(),
               opened.getOpeningBalance(),
-              opened.getOverdraftLimit());
+              opened.getOverdraftLimit(),
+              Answers.NamedWallet.decode(opened.getNamesList()));
       case COMPLETE -> new Event.Complete(time, wire.getCursor());
       case KIND_NOT_SET -> new Event.Other(time, wire.getCursor());
     };

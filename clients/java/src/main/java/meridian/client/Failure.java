@@ -69,7 +69,7 @@ record Failure(
     if (word.hasInvalid()) {
       String kind = word.getInvalid().getKind().name().replace("KIND_", "");
       var error =
-          kind.equals("DEBIT_DENIED") || kind.equals("NOT_PERMITTED")
+          kind.equals("DEBIT_DENIED") || kind.equals("READ_DENIED") || kind.equals("NOT_PERMITTED")
               ? new MeridianException.Denied(word.getMessage())
               : new MeridianException.Invalid(
                   word.getMessage(),

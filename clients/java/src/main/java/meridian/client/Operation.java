@@ -14,12 +14,17 @@ import java.util.UUID;
  * @param validUntil it never commits after this, which must be the same on every try
  */
 public record Operation(
-    UUID id, long owner, Kind kind, Optional<Instant> validUntil, String reference) {
+    UUID id, long owner, Kind kind, Optional<Instant> validUntil, String reference, Labels labels) {
   public Operation {
     Objects.requireNonNull(id, "id");
     Objects.requireNonNull(kind, "kind");
     Objects.requireNonNull(validUntil, "validUntil");
     Objects.requireNonNull(reference, "reference");
+    Objects.requireNonNull(labels, "labels");
+  }
+
+  public Operation(UUID id, long owner, Kind kind, Optional<Instant> validUntil, String reference) {
+    this(id, owner, kind, validUntil, reference, Labels.NONE);
   }
 
   /** Names a transfer or an operation. */
@@ -122,15 +127,19 @@ public record Operation(
 
   /** A capture, void or refund otherwise has its original's owner. */
   public Operation withOwner(long wallet) {
-    return new Operation(id, wallet, kind, validUntil, reference);
+    return new Operation(id, wallet, kind, validUntil, reference, labels);
   }
 
   public Operation withValidUntil(Instant deadline) {
-    return new Operation(id, owner, kind, Optional.of(deadline), reference);
+    return new Operation(id, owner, kind, Optional.of(deadline), reference, labels);
   }
 
   public Operation withReference(String reference) {
-    return new Operation(id, owner, kind, validUntil, reference);
+    return new Operation(id, owner, kind, validUntil, reference, labels);
+  }
+
+  public Operation withLabels(Labels labels) {
+    return new Operation(id, owner, kind, validUntil, reference, labels);
   }
 
   public Identity identity() {
@@ -142,6 +151,8 @@ public record Operation(
   }
 
   private static Operation like(Transfer transfer, Kind kind) {
-    return new Operation(transfer.id(), transfer.owner(), kind).withReference(transfer.reference());
+    return new Operation(transfer.id(), transfer.owner(), kind)
+        .withReference(transfer.reference())
+        .withLabels(transfer.labels());
   }
 }

@@ -34,7 +34,9 @@ final class OperationCodec {
         Operations.Operation.newBuilder()
             .setId(Transfer.encode(operation.id()))
             .setOwner(operation.owner())
-            .setReference(operation.reference());
+            .setReference(operation.reference())
+            .addAllKeys(operation.labels().keys())
+            .putAllMetadata(operation.labels().metadata());
     operation.validUntil().ifPresent(it -> wire.setValidUntil(ReadAt.nanos(it)));
     Kind kind = operation.kind();
     if (kind instanceof Kind.Post it) {
@@ -171,7 +173,8 @@ final class OperationCodec {
             sent.getOwner(),
             kind(sent),
             deadline,
-            sent.getReference());
+            sent.getReference(),
+            Labels.decode(sent.getKeysList(), sent.getMetadataMap()));
     return Optional.of(new Details(request, Map.copyOf(currencies), Map.copyOf(held)));
   }
 

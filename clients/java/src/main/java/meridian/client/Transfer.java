@@ -14,13 +14,20 @@ import meridian.v1.Types;
  * @param owner one of the legs' wallets
  * @param currency what every wallet must hold, unless it is empty
  * @param reference free text of up to 140 bytes
+ * @param labels its keys and metadata
  */
-public record Transfer(UUID id, List<Leg> legs, long owner, String currency, String reference) {
+public record Transfer(
+    UUID id, List<Leg> legs, long owner, String currency, String reference, Labels labels) {
   public Transfer {
     Objects.requireNonNull(id, "id");
     Objects.requireNonNull(currency, "currency");
     Objects.requireNonNull(reference, "reference");
+    Objects.requireNonNull(labels, "labels");
     legs = List.copyOf(legs);
+  }
+
+  public Transfer(UUID id, List<Leg> legs, long owner, String currency, String reference) {
+    this(id, legs, owner, currency, reference, Labels.NONE);
   }
 
   /**
@@ -42,15 +49,19 @@ public record Transfer(UUID id, List<Leg> legs, long owner, String currency, Str
   }
 
   public Transfer withOwner(long owner) {
-    return new Transfer(id, legs, owner, currency, reference);
+    return new Transfer(id, legs, owner, currency, reference, labels);
   }
 
   public Transfer withCurrency(String currency) {
-    return new Transfer(id, legs, owner, currency, reference);
+    return new Transfer(id, legs, owner, currency, reference, labels);
   }
 
   public Transfer withReference(String reference) {
-    return new Transfer(id, legs, owner, currency, reference);
+    return new Transfer(id, legs, owner, currency, reference, labels);
+  }
+
+  public Transfer withLabels(Labels labels) {
+    return new Transfer(id, legs, owner, currency, reference, labels);
   }
 
   List<Leg> legsWithCurrency() {
@@ -63,7 +74,12 @@ public record Transfer(UUID id, List<Leg> legs, long owner, String currency, Str
     var legs =
         wire.getLegsList().stream().map(it -> new Leg(it.getWallet(), it.getChange())).toList();
     return new Transfer(
-        decode(wire.getId()), legs, wire.getOwner(), wire.getCurrency(), wire.getReference());
+        decode(wire.getId()),
+        legs,
+        wire.getOwner(),
+        wire.getCurrency(),
+        wire.getReference(),
+        Labels.decode(wire.getKeysList(), wire.getMetadataMap()));
   }
 
   static UUID decode(Types.TransferId id) {
