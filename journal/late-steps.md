@@ -37,15 +37,28 @@ A master at first did not wait for a step of up to 1 ms, or of up to 3.7 ms if t
 | One step of 3 ms, with sources 1.7 ms wide that then get narrower, and their margins with them | 267 µs |
 | Several steps of 3 ms | 21 µs when first seen, and more with each step |
 
-A step is now waited for unless it is at most 0.5 ms, which the narrowest margins hold. So a step between that and 3.7 ms can stay in doubt, as larger ones do.
+**The first mend waited for every step over 0.5 ms** ("clock: wait for every step that the narrowest margins do not hold"). A second reader showed that it broke a promise of 0.4.0. No region can prove that it has had so small a step, so such steps piled up even when they were on time.
+
+| the widest cover, ms, five minutes after 60 steps that reach all sources at once | before | waiting for each | holding the largest |
+|---|---|---|---|
+| 0.7 ms each, with sources 0.1 ms wide | 4.2 | 57 | 5.4 |
+| 0.9 ms up and down in turn | 4.2 | 73 | 5.6 |
+| 2 ms each, with sources 1 ms wide | 6.9 | over 110, so payments stop | 9.4 |
+| 0.9 ms up and down, at only two of a region's five sources | 4.2 | 7.3 | 4.6 |
+
+The last column's counters drift as fast as is allowed, and the others' do not.
+
+**The decision.** Lags that cannot be ruled out are *excused* if they lie within 4 ms, and every region's margin holds the largest of those until an operator settles the masters. That mends the first two runs above, and leaves the third.
+The model found two rules that we had not thought of. A region may book an excused step late, and its offset then looks as if it had a newer one. And all regions must widen, since two that lack different steps are as far apart.
 
 | option | why not |
 |---|---|
 | Keep 1 ms, and widen the least margin to hold it | Every healthy commit across regions would wait 0.8 ms longer. |
-| Add up what was not waited for, and hold the sum in the cover | Small steps that reach all regions on time would widen it for good, until payments stop. |
-| Add up only the difference between the regions' bookings | The sums need a common origin across reboots, and miss steps that were undone. |
+| Hold the sum of the excused steps, and wait once it passes 4 ms | Built. We expected steps up and down to cancel. But each is measured with the counter's drift in it, so the sum crept, and the covers were 17 to 67 ms after 60 steps. |
+| Forget that sum when a later series of steps is proved | Built. The model showed that a region which is always some steps behind gives the same proof. |
+| Add up only the difference between the regions' bookings | Not built. The sums need a common origin across reboots, and miss steps that were undone. |
 
-None of these three was built. What is left is a series of steps of up to 0.5 ms each. Let A see one of 0.4 ms every 10 s. In one run B's sources take them too, within their width, and B takes that for 40 ppm of drift. In the other they do not, and B's counters drift.
+What is left is a series of such steps. Let A see one of 0.4 ms every 10 s. In one run B's sources take them too, within their width, and B takes that for 40 ppm of drift. In the other they do not, and B's counters drift.
 The masters see the same until the sum reaches half the round trip between them. Order in the second run would cost the first a cover of as much, and so its reads of under 10 ms. Where B's sources are narrower than the steps the runs do differ, and the masters make no use of that.
 
 ## Liars in turn

@@ -3,7 +3,9 @@
  *
  * All sources take the same steps in turn. Region 0 is the first to get each, and sees it. Another region may be blind
  * by BLIND: it then misses a step up to that, or copies region 0's offset if its source fits that within so much.
- * What must hold: the covers of any two regions overlap.
+ * What must hold: the covers of any two regions overlap. Lags that cannot be ruled out are cleared all the same while
+ * they lie within EXCUSED of each other, and every cover then holds them. That happens for one set of steps only,
+ * since a SERIES of such is like a smear.
  *
  * One master stands for each region, and its reports are fresh. With DEAF, a region need not hear of a step as it
  * takes it unawares. Left out: drift, which `cover.pml` has, and how blind a flight of steps leaves
@@ -12,8 +14,14 @@
 #ifndef N
 #define N 3
 #endif
+#ifndef STEPS
 #define STEPS 3
+#endif
 #define BLIND 2
+#ifndef EXCUSED
+#define EXCUSED 3
+#endif
+#define NOBODY 255
 /* Region 0's cover holds a step up to this. */
 #define HELD (STEPS * BLIND)
 
@@ -29,6 +37,12 @@
 #else
 #define is_forgotten(lag) false
 #endif
+/* Another region's offset may be of excused steps, which it has booked only now. */
+#ifdef TAKES_OLD_STEPS_FOR_NEW
+#define may_book_late 0
+#else
+#define may_book_late excused[me]
+#endif
 #define radius(a, b) (blind[a] + blind[b])
 #define is_alike(a, b) (abs(offset[a] - offset[b]) <= radius(a, b))
 
@@ -36,13 +50,15 @@
 short line[STEPS + 1];
 short offset[N], least[N], most[N], lags[N * STEPS];
 byte taken[N], blind[N], pending[N], me;
-short by;
-hidden short r, k, q, ok, wish;
+short by, excused[N];
+/* Who was the first to excuse lags, and how many steps it had taken. */
+byte excuser = NOBODY, excused_up_to;
+hidden short r, k, q, ok, wish, first, below, above;
 
 inline allow(r, it) {
     wish = it;
     if
-    :: abs(wish - offset[r]) <= blind[r] -> least[r] = min(least[r], wish); most[r] = max(most[r], wish)
+    :: blind[r] > 0 && abs(wish - offset[r]) <= blind[r] + excused[q] -> least[r] = min(least[r], wish); most[r] = max(most[r], wish)
     :: else
     fi
 }
@@ -94,16 +110,29 @@ active proctype regions() {
             allow_for_lags(me)
         }
         :: d_step { /* It clears its lags. */
-            ok = 1;
-            each (r) {
-                ok = ok && is_alike(me, r);
+            ok = 1; first = pending[me]; below = 0; above = 0;
+            each (r) { ok = ok && is_alike(me, r) }
+            for (k : 0 .. pending[me] - 1) {
+                wish = false;
 #ifndef TRUSTS_THE_BLIND
-                for (k : 0 .. pending[me] - 1) {
-                    ok = ok && (r == me || is_forgotten(lag(me, k)) || abs(offset[r] - offset[me] - lag(me, k)) > radius(me, r))
-                }
+                each (r) { wish = wish || r != me && abs(offset[r] - offset[me] - lag(me, k)) <= radius(me, r) + may_book_late }
 #endif
+                if :: wish && !is_forgotten(lag(me, k)) -> first = min(first, k) :: else fi;
+#ifndef FORGETS_STEPS_TO_COME
+                wish = k >= first; /* A source that lacks one step will yet take the later ones. */
+#endif
+                if :: wish && k >= first -> below = min(below, lag(me, k)); above = max(above, lag(me, k)) :: else fi
             }
-            if :: ok -> pending[me] = 0; for (k : 0 .. STEPS - 1) { lag(me, k) = 0 } :: else fi;
+#ifndef SERIES
+            ok = ok && (above == below || excuser == NOBODY || me != 0 && taken[me] <= excused_up_to);
+#endif
+            if
+            :: ok && pending[me] > 0 && above - below <= EXCUSED ->
+                if :: above > below && excuser == NOBODY -> excuser = me; excused_up_to = taken[me] :: else fi;
+                excused[me] = max(excused[me], above - below); pending[me] = 0;
+                for (k : 0 .. STEPS - 1) { lag(me, k) = 0 }
+            :: else
+            fi;
             skip
         }
         :: d_step { /* It forgets that it was blind, but not how far the offsets are apart. */
@@ -127,7 +156,16 @@ active proctype regions() {
 #ifndef DEAF
             each (r) { allow_for_lags(r) }
 #endif
-            each (r) { each (q) { assert(source(r) + least[r] <= source(q) + most[q]) } }
+            wish = 0;
+            each (r) { wish = max(wish, excused[r]) }
+            each (r) {
+                each (q) {
+#ifdef HOLDS_ALONE
+                    wish = max(excused[r], excused[q]);
+#endif
+                    assert(source(r) + least[r] <= source(q) + most[q] + wish)
+                }
+            }
             me = 0; by = 0
         }
     }

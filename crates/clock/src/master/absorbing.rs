@@ -3,12 +3,13 @@
 //! Within one region a quorum keeps the masters together. Between regions nothing would, and a step may reach one
 //! of them any time later. Like offsets do not show that it has: a region may have been blind to it, or have copied
 //! its offset from afar. So a master keeps each step in its `lags` until nothing else explains the other regions'
-//! offsets, and no offset shrinks before every region has cleared its own. `models/late.pml` has these rules.
+//! offsets, and no offset shrinks before every region has cleared its own. Lags of a few milliseconds can seldom be
+//! ruled out, so they are excused, and every cover holds them instead. `models/late.pml` has these rules.
 
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use super::Master;
-use super::lags::{Lags, Range, around, common, hull, negated, shifted};
+use super::lags::{EXCUSED_MAX, Lags, NO_LAG, Range, around, common, hull, negated, shifted};
 use super::peers::Region;
 use crate::agreement::agreed_by;
 use crate::message::Report;
@@ -24,11 +25,13 @@ const FAR_MARGIN_MAX: Span = Span::from_millis(2);
 
 impl Master {
     /// What its cover always adds. Any two such margins hold a step that is too small to count as a lag,
-    /// and the error in measuring it.
+    /// and the error in measuring it, or the most that any region has excused.
     pub(super) fn far_margin(&self, now: Monotonic) -> Span {
         let has_far = self.links.iter().any(|it| it.peer.region != self.region());
         let width = self.source.width(now).unwrap_or(FAR_MARGIN_MAX);
-        (width + LEAD_MAX).min(FAR_MARGIN_MAX) * i64::from(has_far)
+        let Lags { excused, excused_anywhere, .. } = self.source.lags;
+        let half = excused.max(excused_anywhere).ppm(500_000).min(EXCUSED_MAX);
+        (width + LEAD_MAX).min(FAR_MARGIN_MAX).max(half + LEAD_MAX) * i64::from(has_far)
     }
 
     /// The operator's word that the sources of all regions have taken the steps which this master has seen.
@@ -46,16 +49,19 @@ impl Master {
         let is_alike =
             |it: &Report| apart(it).is_some_and(|it| it.0 <= Span::ZERO && Span::ZERO <= it.1);
         let lags = self.source.lags;
-        let has_our_steps = |it: &Report| {
-            let may_have =
-                |lag| lags.is_undone || apart(it).and_then(|it| common(it, lag)).is_some();
-            is_alike(it) && !lags.ranges().any(may_have)
+        // By the quorum that rules out the most.
+        let left_in = |region: &Region| {
+            let alike = region.reports.iter().filter(|it| is_alike(it));
+            let mut each = Vec::from_iter(alike.filter_map(apart).map(|it| lags.left(it)));
+            each.sort_by_key(|it| it.1 - it.0);
+            Some(each.get(..region.quorums.time)?.iter().copied().fold(NO_LAG, hull))
         };
-        if regions[1..].iter().all(|it| it.count(has_our_steps) >= it.quorums.time)
-            || self.planted.is(Mistake::TrustsTheBlind)
-        {
-            self.source.lags = Lags::default();
+        let left = regions[1..].iter().try_fold(NO_LAG, |all, it| Some(hull(all, left_in(it)?)));
+        let left = if self.planted.is(Mistake::TrustsTheBlind) { Some(NO_LAG) } else { left };
+        if let Some(left) = left.map(|it| it.1 - it.0).filter(|&it| it <= EXCUSED_MAX) {
+            self.source.lags = lags.excusing(left, self.source.doubt);
         }
+        self.heed_the_excused(regions);
 
         let reports = || regions.iter().flat_map(|it| &it.reports);
         let offsets = || reports().filter(|it| is_alike(it)).map(|it| it.status.offset);
@@ -82,16 +88,29 @@ impl Master {
         }
     }
 
+    /// Two regions that each lack some of a third's steps may be as far apart as from that one.
+    fn heed_the_excused(&mut self, regions: &[Region]) {
+        let excused_in = |region: &Region| {
+            let mut each = Vec::from_iter(region.reports.iter().map(|it| it.lags.excused));
+            each.sort_unstable_by(|a, b| b.cmp(a));
+            each.get(region.liars).copied()
+        };
+        let most = regions.iter().filter_map(excused_in).max().unwrap_or_default();
+        let kept = &mut self.source.lags.excused_anywhere;
+        *kept = if regions.iter().all(Region::is_all_heard) { most } else { most.max(*kept) };
+    }
+
     /// Our source may or may not have taken a step that we were blind to. So our cover must hold these offsets beside ours.
     pub(super) fn offsets_in_doubt(&self, far: &[Region], offset: Span, blindness: Span) -> Range {
         // The offsets that would give us the time of that master.
         let offsets = |it: &Report| -> Range {
             let copied = around(Span::ZERO, it.blindness.unwrap_or_default());
             let theirs = it.lags.ranges().flat_map(|it| [Some(it), common(negated(it), copied)]);
+            let reach = blindness + LEAD_MAX + it.lags.booked_late();
             let lags = theirs.flatten().chain(self.source.lags.ranges().map(negated));
             lags.flat_map(|lag| [lag, (Span::ZERO, Span::ZERO)])
                 .map(|lag| shifted(lag, it.status.offset))
-                .filter_map(|it| common(it, around(offset, blindness + LEAD_MAX)))
+                .filter_map(|it| common(it, around(offset, reach)))
                 .fold((offset, offset), hull)
         };
         let zero = Timestamp::ZERO;

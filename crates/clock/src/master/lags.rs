@@ -7,6 +7,9 @@ use meridian_time::Span;
 const HELD_MAX: Span = Span::from_micros(500);
 /// Steps that add up to no more than this may have undone each other.
 const UNDONE_MAX: Span = Span::from_millis(4);
+/// Lags that lie within this of each other are not waited for. No larger swing can hide among them.
+pub(super) const EXCUSED_MAX: Span = UNDONE_MAX;
+pub(super) const NO_LAG: Range = (Span::ZERO, Span::ZERO);
 
 /// A few steps are told apart. The lags of more are joined, which can only widen a cover.
 const RANGES_MAX: usize = 6;
@@ -21,6 +24,11 @@ pub(crate) struct Lags {
     ranges: [Option<Range>; RANGES_MAX],
     /// Whether later steps have about undone earlier ones. A source that has taken none then looks like one that has taken all.
     pub is_undone: bool,
+    /// The most that it has cleared at once without proof, with the error in measuring that. Covers hold it for good.
+    /// The sum would grow without end under sources that wobble.
+    pub excused: Span,
+    /// The most that any region has excused.
+    pub excused_anywhere: Span,
 }
 
 impl Lags {
@@ -31,12 +39,38 @@ impl Lags {
         };
         let is_undone = self.ranges().any(undoes) || self.is_undone && step.abs() <= UNDONE_MAX * 2;
         let earlier = self.ranges.into_iter().flatten().chain([(Span::ZERO, Span::ZERO)]);
-        earlier.map(|it| shifted(it, step)).fold(Self { is_undone, ..Self::default() }, Self::with)
+        earlier.map(|it| shifted(it, step)).fold(Self { is_undone, ..self.cleared() }, Self::with)
     }
 
     pub fn merged(self, other: Self) -> Self {
-        let is_undone = self.is_undone || other.is_undone;
-        other.ranges.into_iter().flatten().fold(Self { is_undone, ..self }, Self::with)
+        let ours = Self {
+            ranges: self.ranges,
+            is_undone: self.is_undone || other.is_undone,
+            excused: self.excused.max(other.excused),
+            excused_anywhere: self.excused_anywhere.max(other.excused_anywhere),
+        };
+        other.ranges.into_iter().flatten().fold(ours, Self::with)
+    }
+
+    /// The lags that a source may still have if its master's offset is this far `apart` from ours.
+    pub fn left(self, apart: Range) -> Range {
+        let apart = (apart.0 - self.booked_late(), apart.1 + self.booked_late());
+        let open = |lag| if self.is_undone { Some(lag) } else { common(apart, lag) };
+        self.ranges().filter_map(open).fold(NO_LAG, hull)
+    }
+
+    /// How much of another region's offset may be of excused steps, which it has booked only now.
+    pub fn booked_late(self) -> Span {
+        self.excused.min(EXCUSED_MAX)
+    }
+
+    /// Clears them, although lags as far apart as `left` are not ruled out. Their steps were measured within `error`.
+    pub fn excusing(self, left: Span, error: Span) -> Self {
+        Self { excused: self.excused.max(left + error.min(left)), ..self.cleared() }
+    }
+
+    fn cleared(self) -> Self {
+        Self { ranges: Default::default(), is_undone: false, ..self }
     }
 
     /// Those that count.
@@ -118,4 +152,16 @@ fn a_step_that_the_margins_hold_counts_for_nothing() {
     let [step, slip] = [5_000, 400].map(Span::from_micros);
     let lags = Lags::default().after(step).after(slip);
     assert_eq!(Vec::from_iter(lags.ranges()), [(step + slip, step + slip)]);
+}
+
+#[test]
+fn a_slip_beside_a_step_is_all_that_is_left_and_the_largest_is_kept() {
+    let [step, slip, tolerance] = [5_000, 700, 1_400].map(Span::from_micros);
+    let lags = Lags::default().after(step).after(slip);
+    assert_eq!(lags.left(around(Span::ZERO, tolerance)), (Span::ZERO, slip));
+
+    let lags = lags.excusing(slip, Span::ZERO);
+    assert!(lags.is_empty());
+    assert_eq!(lags.after(slip).excusing(slip, Span::ZERO).excused, slip);
+    assert_eq!(lags.after(step).excusing(Span::ZERO, slip).excused, slip);
 }

@@ -39,7 +39,7 @@ pub(super) struct Source {
     others: Range,
     pub lags: Lags,
     /// How far the offset may be from that of a master which has booked the same steps.
-    doubt: Span,
+    pub doubt: Span,
     /// The sample that showed its last step, and the most that `doubt` need be after the steps so far.
     #[borsh(skip)]
     stairs: Option<(Estimate, Span)>,
