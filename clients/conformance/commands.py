@@ -25,7 +25,12 @@ class Commands:
             case ["transfer", id, *legs]:
                 return f"transfer --id {id} {' '.join(legs)}"
             case ["hold", id, seconds, *legs]:
-                return f"hold --id {id} --expires {seconds}s {' '.join(legs)}"
+                owner = legs[0].partition(":")[0]
+                return f"hold --id {id} --owner {owner} --expires {seconds}s {' '.join(legs)}"
+            case ["replace", id, hold, *legs]:
+                return f"hold --id {id} --replaces {hold} --expires 60s {' '.join(legs)}"
+            case ["tip", id, hold, *legs]:
+                return f"capture --id {id} --hold {hold} --allow-tip {' '.join(legs)}"
             case ["capture", id, hold]:
                 return f"capture --id {id} --hold {hold}"
             case ["refund", id, original, *legs]:

@@ -126,3 +126,22 @@ def test_a_cap_and_a_limit_on_debits_are_set_met_read_back_and_removed(client):
     change("window", 7, a)
     assert client.ask("limits", a) == ["0 0 0"]
     confirmed(client.ask("capture", 8, f"{b}:4"))
+
+
+def test_a_hold_for_zero_is_raised_and_captured_with_a_tip(client):
+    a, b = two_wallets(client, 70)
+
+    def holds_more(id, amount, command, *words):
+        sent = confirmed(client.ask(command, id, *words))
+        lines = [f"{a} EUR {amount}", f"{b} EUR 0", f"confirmed {sent}"]
+        assert sorted(client.ask("details", a, id)) == lines
+
+    holds_more(1, 0, "hold", 3600, f"{a}:0", f"{b}:0")
+    holds_more(2, 70, "replace", f"{a}:1", f"{a}:-70", f"{b}:70")
+    holds_more(3, -10, "replace", f"{a}:2", f"{a}:-60", f"{b}:60")
+    assert client.ask("left", a, 2) == ["replaced 0", "3", f"{a} 0 0"]
+    assert client.ask("capture", 4, f"{a}:2") == ["declined settled"]
+    assert client.ask("capture", 5, f"{a}:3", f"{a}:-65", f"{b}:65") == ["declined exceeded"]
+    assert client.ask("tip", 6, f"{a}:3", f"{a}:-101", f"{b}:101") == ["declined funds"]
+    holds_more(7, -60, "tip", f"{a}:3", f"{a}:-100", f"{b}:100")
+    assert client.ask("left", a, 3) == ["captured 100", f"{a} 0 0"]

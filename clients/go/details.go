@@ -20,12 +20,14 @@ type LineDetails struct {
 
 // A Remainder says what has become of a hold, transfer or capture. No amount is negative.
 type Remainder struct {
-	// HoldState is "open", "captured", "voided" or "expired". It is empty for anything but a hold.
+	// HoldState is "open", "captured", "voided", "expired" or "replaced". It is empty for anything but a hold.
 	HoldState string
 	// Captured is what a hold's captures have paid, if it has one currency.
 	Captured *int64
 	// Legs are a hold's debits, or the legs of anything else.
 	Legs []LegRemainder
+	// ReplacedBy is the id of the hold that has replaced it, which has the same owner.
+	ReplacedBy *ID
 }
 
 // A LegRemainder says how much of a leg can still be captured or refunded, and how much has been refunded.
@@ -46,6 +48,9 @@ func (c *Client) Remainder(ctx context.Context, owner uint64, id ID) (*Remainder
 	found := &Remainder{Captured: wire.Captured}
 	if wire.HoldState != pb.HoldState_HOLD_STATE_UNSPECIFIED {
 		found.HoldState = spelled(wire.HoldState.String(), "HOLD_STATE_")
+	}
+	if wire.ReplacedBy != nil {
+		found.ReplacedBy = new(decodeID(wire.ReplacedBy))
 	}
 	for _, leg := range wire.Legs {
 		found.Legs = append(found.Legs, LegRemainder{leg.Wallet, leg.Left, leg.Refunded})

@@ -39,6 +39,8 @@ type Hold struct {
 	Reference    string
 	Keys         []string
 	Metadata     map[string]string
+	// Replaces is an open hold that ends as this one is placed. Its owner is then the default.
+	Replaces *Identity
 }
 
 // A Capture posts held money.
@@ -56,6 +58,8 @@ type Capture struct {
 	Owner    *uint64
 	Keys     []string
 	Metadata map[string]string
+	// AllowTip lets the debits exceed what is left, if the funds allow.
+	AllowTip bool
 }
 
 // A Void frees all that is left of a hold.
@@ -220,8 +224,11 @@ func (t Transfer) encode() *pb.Operation {
 }
 
 func (h Hold) encode() *pb.Operation {
-	wire := newOperation(h.ID, ownerOf(h.Owner, h.Legs), h.ValidUntil, h.Reference, h.Keys, h.Metadata)
 	kind := &pb.Operation_Hold{Legs: encodeLegs(h.Legs, h.Currencies, "")}
+	if h.Replaces != nil {
+		kind.Replaces, h.Owner = h.Replaces.encode(), cmp.Or(h.Owner, &h.Replaces.Owner)
+	}
+	wire := newOperation(h.ID, ownerOf(h.Owner, h.Legs), h.ValidUntil, h.Reference, h.Keys, h.Metadata)
 	switch {
 	case h.ExpiresAt == 0:
 		kind.Expiry = &pb.Operation_Hold_ExpiresAfterNanos{ExpiresAfterNanos: int64(h.ExpiresAfter)}
@@ -236,7 +243,7 @@ func (h Hold) encode() *pb.Operation {
 
 func (c Capture) encode() *pb.Operation {
 	wire := newOperation(c.ID, *cmp.Or(c.Owner, &c.Hold.Owner), c.ValidUntil, c.Reference, c.Keys, c.Metadata)
-	kind := &pb.Operation_Capture{Legs: encodeLegs(c.Legs, c.Currencies, ""), Hold: c.Hold.encode(), KeepRest: c.KeepRest}
+	kind := &pb.Operation_Capture{Legs: encodeLegs(c.Legs, c.Currencies, ""), Hold: c.Hold.encode(), KeepRest: c.KeepRest, AllowTip: c.AllowTip}
 	wire.Kind = &pb.Operation_Capture_{Capture: kind}
 	return wire
 }
@@ -289,9 +296,13 @@ func decodeOperation(wire *pb.Operation) Operation {
 		return t
 	case *pb.Operation_Hold_:
 		at, after := Timestamp(kind.Hold.GetExpiresAt()), time.Duration(kind.Hold.GetExpiresAfterNanos())
-		return Hold{id, legs, wire.Owner, at, after, currencies, until, reference, keys, metadata}
+		h := Hold{id, legs, wire.Owner, at, after, currencies, until, reference, keys, metadata, nil}
+		if kind.Hold.Replaces != nil {
+			h.Replaces = new(decodeIdentity(kind.Hold.Replaces))
+		}
+		return h
 	case *pb.Operation_Capture_:
-		return Capture{id, decodeIdentity(kind.Capture.Hold), legs, kind.Capture.KeepRest, currencies, until, reference, wire.Owner, keys, metadata}
+		return Capture{id, decodeIdentity(kind.Capture.Hold), legs, kind.Capture.KeepRest, currencies, until, reference, wire.Owner, keys, metadata, kind.Capture.AllowTip}
 	case *pb.Operation_Void_:
 		return Void{id, decodeIdentity(kind.Void.Hold), until, reference, wire.Owner, keys, metadata}
 	case *pb.Operation_Amendment_:
@@ -316,7 +327,7 @@ func decodeDetails(wire *pb.RecordedOperation) *Details {
 	for _, step := range wire.Steps {
 		details.Currencies[step.Wallet] = step.Currency
 		switch step.Action {
-		case pb.RecordedOperation_Step_ACTION_RESERVE:
+		case pb.RecordedOperation_Step_ACTION_RESERVE, pb.RecordedOperation_Step_ACTION_REPLACE:
 			details.Held[step.Wallet] = step.Amount
 		case pb.RecordedOperation_Step_ACTION_RELEASE:
 			details.Held[step.Wallet] = -step.Amount

@@ -49,9 +49,11 @@ def operation(command: str, id: int, first: str, rest: list[str]) -> meridian.Op
     original = meridian.Identity(*map(int, first.split(":")))
     if command == "refund":
         return meridian.Transfer(id, legs, refunds=original)
-    return (
-        meridian.Void(id, original) if command == "void" else meridian.Capture(id, original, legs)
-    )
+    if command == "replace":
+        return meridian.Hold(id, legs, timedelta(minutes=1), replaces=original)
+    if command == "void":
+        return meridian.Void(id, original)
+    return meridian.Capture(id, original, legs, allow_tip=command == "tip")
 
 
 def applied(client: meridian.Client, operation: meridian.Operation) -> Line:
@@ -118,6 +120,7 @@ def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
         case ["left", owner, id]:
             if left := client.remainder(int(owner), int(id)):
                 yield left.hold_state or "none", left.captured or 0
+                yield from [(left.replaced_by,)] if left.replaced_by else []
                 yield from ((*it, left.refunded[it[0]]) for it in left.left.items())
         case ["journal", *after]:
             for commit in client.journal(after[0] if after else 0):

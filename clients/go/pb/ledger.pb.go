@@ -2553,7 +2553,7 @@ type StatementLine struct {
 	BalanceAfter int64                  `protobuf:"fixed64,3,opt,name=balance_after,json=balanceAfter,proto3" json:"balance_after,omitempty"`
 	// For Period.after_cursor or StatementRequest.before_cursor.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// That of its operation, if it was asked for. A capture or void that has none has its hold's.
+	// That of its operation, if it was asked for. One that names a hold and has none has that hold's.
 	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Set with the reference, unless a write-off has lost the operation.
 	Details       *LineDetails `protobuf:"bytes,60,opt,name=details,proto3" json:"details,omitempty"`

@@ -144,7 +144,8 @@ const (
 	// It has ended, and none of it was captured.
 	HoldState_HOLD_STATE_VOIDED HoldState = 3
 	// It was still open at its expiry. Captures may have taken part of it before.
-	HoldState_HOLD_STATE_EXPIRED HoldState = 4
+	HoldState_HOLD_STATE_EXPIRED  HoldState = 4
+	HoldState_HOLD_STATE_REPLACED HoldState = 5
 )
 
 // Enum value maps for HoldState.
@@ -155,6 +156,7 @@ var (
 		2: "HOLD_STATE_CAPTURED",
 		3: "HOLD_STATE_VOIDED",
 		4: "HOLD_STATE_EXPIRED",
+		5: "HOLD_STATE_REPLACED",
 	}
 	HoldState_value = map[string]int32{
 		"HOLD_STATE_UNSPECIFIED": 0,
@@ -162,6 +164,7 @@ var (
 		"HOLD_STATE_CAPTURED":    2,
 		"HOLD_STATE_VOIDED":      3,
 		"HOLD_STATE_EXPIRED":     4,
+		"HOLD_STATE_REPLACED":    5,
 	}
 )
 
@@ -204,17 +207,23 @@ const (
 	// `amount` less is held.
 	RecordedOperation_Step_ACTION_RELEASE RecordedOperation_Step_Action = 4
 	RecordedOperation_Step_ACTION_AMEND   RecordedOperation_Step_Action = 5
+	// `amount` more is held, which may be negative: the replaced hold frees `released`, and this one holds both.
+	RecordedOperation_Step_ACTION_REPLACE RecordedOperation_Step_Action = 60
+	// The payer of a hold for zero. Nothing changes.
+	RecordedOperation_Step_ACTION_VERIFY RecordedOperation_Step_Action = 61
 )
 
 // Enum value maps for RecordedOperation_Step_Action.
 var (
 	RecordedOperation_Step_Action_name = map[int32]string{
-		0: "ACTION_POST",
-		1: "ACTION_POST_PRIVILEGED",
-		2: "ACTION_RESERVE",
-		3: "ACTION_EXPECT",
-		4: "ACTION_RELEASE",
-		5: "ACTION_AMEND",
+		0:  "ACTION_POST",
+		1:  "ACTION_POST_PRIVILEGED",
+		2:  "ACTION_RESERVE",
+		3:  "ACTION_EXPECT",
+		4:  "ACTION_RELEASE",
+		5:  "ACTION_AMEND",
+		60: "ACTION_REPLACE",
+		61: "ACTION_VERIFY",
 	}
 	RecordedOperation_Step_Action_value = map[string]int32{
 		"ACTION_POST":            0,
@@ -223,6 +232,8 @@ var (
 		"ACTION_EXPECT":          3,
 		"ACTION_RELEASE":         4,
 		"ACTION_AMEND":           5,
+		"ACTION_REPLACE":         60,
+		"ACTION_VERIFY":          61,
 	}
 )
 
@@ -624,7 +635,7 @@ type RecordedOperation struct {
 	Request *Operation `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// One for each leg of the Transfer.
 	Steps []*RecordedOperation_Step `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
-	// For a capture or a void: its hold's expiry.
+	// For a capture, a void or a replacement: the expiry of the hold that it names.
 	HoldExpiresAt *int64 `protobuf:"fixed64,3,opt,name=hold_expires_at,json=holdExpiresAt,proto3,oneof" json:"hold_expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1419,7 +1430,7 @@ type LineDetails struct {
 	Counterparty *uint64 `protobuf:"fixed64,2,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
 	// How much more of the wallet is held afterwards. An expiry makes no line.
 	HeldChange int64 `protobuf:"fixed64,3,opt,name=held_change,json=heldChange,proto3" json:"held_change,omitempty"`
-	// The hold that it settles, or the transfer that it refunds.
+	// The hold that it settles or replaces, or the transfer that it refunds.
 	Original      *Identity `protobuf:"bytes,4,opt,name=original,proto3" json:"original,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1491,7 +1502,9 @@ type Remainder struct {
 	// What a hold's captures have paid, unless it has several currencies or its debits sum to over 64 bits.
 	Captured *int64 `protobuf:"fixed64,2,opt,name=captured,proto3,oneof" json:"captured,omitempty"`
 	// A hold's debits, or the legs of anything else, sorted by wallet.
-	Legs          []*Remainder_Leg `protobuf:"bytes,3,rep,name=legs,proto3" json:"legs,omitempty"`
+	Legs []*Remainder_Leg `protobuf:"bytes,3,rep,name=legs,proto3" json:"legs,omitempty"`
+	// The id of the hold that has replaced it, which has the same owner.
+	ReplacedBy    *TransferId `protobuf:"bytes,4,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1543,6 +1556,13 @@ func (x *Remainder) GetCaptured() int64 {
 func (x *Remainder) GetLegs() []*Remainder_Leg {
 	if x != nil {
 		return x.Legs
+	}
+	return nil
+}
+
+func (x *Remainder) GetReplacedBy() *TransferId {
+	if x != nil {
+		return x.ReplacedBy
 	}
 	return nil
 }
@@ -1674,6 +1694,7 @@ func (x *Operation_Transfer) GetPrivileged() bool {
 }
 
 // Reserves the debits, and moves nothing. A token that may debit its owner can capture or void it.
+// If its owner is named, all its legs may be zero. It then shows that the owner may pay the others.
 type Operation_Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Legs  []*Operation_Leg       `protobuf:"bytes,1,rep,name=legs,proto3" json:"legs,omitempty"`
@@ -1683,7 +1704,10 @@ type Operation_Hold struct {
 	//
 	//	*Operation_Hold_ExpiresAt
 	//	*Operation_Hold_ExpiresAfterNanos
-	Expiry        isOperation_Hold_Expiry `protobuf_oneof:"expiry"`
+	Expiry isOperation_Hold_Expiry `protobuf_oneof:"expiry"`
+	// An open hold of the same owner, which ends as this one is placed. That raises, lowers or extends
+	// it, and only what is added needs funds.
+	Replaces      *Identity `protobuf:"bytes,60,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1750,6 +1774,13 @@ func (x *Operation_Hold) GetExpiresAfterNanos() int64 {
 	return 0
 }
 
+func (x *Operation_Hold) GetReplaces() *Identity {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
+}
+
 type isOperation_Hold_Expiry interface {
 	isOperation_Hold_Expiry()
 }
@@ -1774,7 +1805,10 @@ type Operation_Capture struct {
 	Legs []*Operation_Leg `protobuf:"bytes,1,rep,name=legs,proto3" json:"legs,omitempty"`
 	Hold *Identity        `protobuf:"bytes,2,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Otherwise the rest is freed.
-	KeepRest      bool `protobuf:"varint,3,opt,name=keep_rest,json=keepRest,proto3" json:"keep_rest,omitempty"`
+	KeepRest bool `protobuf:"varint,3,opt,name=keep_rest,json=keepRest,proto3" json:"keep_rest,omitempty"`
+	// The debits may exceed what is left, if the funds allow. It must have legs and its hold's owner, and
+	// cannot keep the rest. Its token must be allowed to debit those wallets.
+	AllowTip      bool `protobuf:"varint,60,opt,name=allow_tip,json=allowTip,proto3" json:"allow_tip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1826,6 +1860,13 @@ func (x *Operation_Capture) GetHold() *Identity {
 func (x *Operation_Capture) GetKeepRest() bool {
 	if x != nil {
 		return x.KeepRest
+	}
+	return false
+}
+
+func (x *Operation_Capture) GetAllowTip() bool {
+	if x != nil {
+		return x.AllowTip
 	}
 	return false
 }
@@ -2023,6 +2064,7 @@ type RecordedOperation_Step struct {
 	Currency      string                        `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
 	Action        RecordedOperation_Step_Action `protobuf:"varint,3,opt,name=action,proto3,enum=meridian.v1.RecordedOperation_Step_Action" json:"action,omitempty"`
 	Amount        int64                         `protobuf:"fixed64,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Released      *int64                        `protobuf:"fixed64,60,opt,name=released,proto3,oneof" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2081,6 +2123,13 @@ func (x *RecordedOperation_Step) GetAction() RecordedOperation_Step_Action {
 func (x *RecordedOperation_Step) GetAmount() int64 {
 	if x != nil {
 		return x.Amount
+	}
+	return 0
+}
+
+func (x *RecordedOperation_Step) GetReleased() int64 {
+	if x != nil && x.Released != nil {
+		return *x.Released
 	}
 	return 0
 }
@@ -2327,7 +2376,7 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x1cmeridian/v1/operations.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\"I\n" +
 	"\bIdentity\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12'\n" +
-	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\xdb\v\n" +
+	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\xab\f\n" +
 	"\tOperation\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\x12\x19\n" +
 	"\x05owner\x18\x02 \x01(\x06H\x01R\x05owner\x88\x01\x01\x12=\n" +
@@ -2352,17 +2401,19 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\arefunds\x18\x02 \x01(\v2\x15.meridian.v1.IdentityR\arefunds\x12\x1e\n" +
 	"\n" +
 	"privileged\x18\x03 \x01(\bR\n" +
-	"privileged\x1a\x93\x01\n" +
+	"privileged\x1a\xc6\x01\n" +
 	"\x04Hold\x12.\n" +
 	"\x04legs\x18\x01 \x03(\v2\x1a.meridian.v1.Operation.LegR\x04legs\x12\x1f\n" +
 	"\n" +
 	"expires_at\x18\x02 \x01(\x10H\x00R\texpiresAt\x120\n" +
-	"\x13expires_after_nanos\x18\x03 \x01(\x03H\x00R\x11expiresAfterNanosB\b\n" +
-	"\x06expiry\x1a\x81\x01\n" +
+	"\x13expires_after_nanos\x18\x03 \x01(\x03H\x00R\x11expiresAfterNanos\x121\n" +
+	"\breplaces\x18< \x01(\v2\x15.meridian.v1.IdentityR\breplacesB\b\n" +
+	"\x06expiry\x1a\x9e\x01\n" +
 	"\aCapture\x12.\n" +
 	"\x04legs\x18\x01 \x03(\v2\x1a.meridian.v1.Operation.LegR\x04legs\x12)\n" +
 	"\x04hold\x18\x02 \x01(\v2\x15.meridian.v1.IdentityR\x04hold\x12\x1b\n" +
-	"\tkeep_rest\x18\x03 \x01(\bR\bkeepRest\x1a1\n" +
+	"\tkeep_rest\x18\x03 \x01(\bR\bkeepRest\x12\x1b\n" +
+	"\tallow_tip\x18< \x01(\bR\ballowTip\x1a1\n" +
 	"\x04Void\x12)\n" +
 	"\x04hold\x18\x02 \x01(\v2\x15.meridian.v1.IdentityR\x04hold\x1a\xab\x02\n" +
 	"\tAmendment\x12\x16\n" +
@@ -2384,23 +2435,27 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\n" +
 	"DebitLimit\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x10R\x06amount\x12!\n" +
-	"\fwindow_nanos\x18\x02 \x01(\x03R\vwindowNanos\"\xdf\x03\n" +
+	"\fwindow_nanos\x18\x02 \x01(\x03R\vwindowNanos\"\xb4\x04\n" +
 	"\x11RecordedOperation\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.meridian.v1.OperationR\arequest\x129\n" +
 	"\x05steps\x18\x02 \x03(\v2#.meridian.v1.RecordedOperation.StepR\x05steps\x12+\n" +
-	"\x0fhold_expires_at\x18\x03 \x01(\x10H\x00R\rholdExpiresAt\x88\x01\x01\x1a\x9b\x02\n" +
+	"\x0fhold_expires_at\x18\x03 \x01(\x10H\x00R\rholdExpiresAt\x88\x01\x01\x1a\xf0\x02\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12B\n" +
 	"\x06action\x18\x03 \x01(\x0e2*.meridian.v1.RecordedOperation.Step.ActionR\x06action\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x10R\x06amount\"\x82\x01\n" +
+	"\x06amount\x18\x04 \x01(\x10R\x06amount\x12\x1f\n" +
+	"\breleased\x18< \x01(\x10H\x00R\breleased\x88\x01\x01\"\xa9\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vACTION_POST\x10\x00\x12\x1a\n" +
 	"\x16ACTION_POST_PRIVILEGED\x10\x01\x12\x12\n" +
 	"\x0eACTION_RESERVE\x10\x02\x12\x11\n" +
 	"\rACTION_EXPECT\x10\x03\x12\x12\n" +
 	"\x0eACTION_RELEASE\x10\x04\x12\x10\n" +
-	"\fACTION_AMEND\x10\x05B\x12\n" +
+	"\fACTION_AMEND\x10\x05\x12\x12\n" +
+	"\x0eACTION_REPLACE\x10<\x12\x11\n" +
+	"\rACTION_VERIFY\x10=B\v\n" +
+	"\t_releasedB\x12\n" +
 	"\x10_hold_expires_at\"c\n" +
 	"\x0eWalletsRequest\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\x06R\awallets\x12#\n" +
@@ -2484,12 +2539,14 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\tKIND_VOID\x10\x05\x12\x0e\n" +
 	"\n" +
 	"KIND_TERMS\x10\x06B\x0f\n" +
-	"\r_counterparty\"\xef\x01\n" +
+	"\r_counterparty\"\xa9\x02\n" +
 	"\tRemainder\x125\n" +
 	"\n" +
 	"hold_state\x18\x01 \x01(\x0e2\x16.meridian.v1.HoldStateR\tholdState\x12\x1f\n" +
 	"\bcaptured\x18\x02 \x01(\x10H\x00R\bcaptured\x88\x01\x01\x12.\n" +
-	"\x04legs\x18\x03 \x03(\v2\x1a.meridian.v1.Remainder.LegR\x04legs\x1aM\n" +
+	"\x04legs\x18\x03 \x03(\v2\x1a.meridian.v1.Remainder.LegR\x04legs\x128\n" +
+	"\vreplaced_by\x18\x04 \x01(\v2\x17.meridian.v1.TransferIdR\n" +
+	"replacedBy\x1aM\n" +
 	"\x03Leg\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\x10R\x04left\x12\x1a\n" +
@@ -2505,13 +2562,14 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x1bWALLET_STATUS_DEBITS_FROZEN\x10\x02\x12\x18\n" +
 	"\x14WALLET_STATUS_FROZEN\x10\x03\x12\x18\n" +
 	"\x14WALLET_STATUS_CLOSED\x10\x04\x12 \n" +
-	"\x1cWALLET_STATUS_CREDITS_FROZEN\x10\x05*\x84\x01\n" +
+	"\x1cWALLET_STATUS_CREDITS_FROZEN\x10\x05*\x9d\x01\n" +
 	"\tHoldState\x12\x1a\n" +
 	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fHOLD_STATE_OPEN\x10\x01\x12\x17\n" +
 	"\x13HOLD_STATE_CAPTURED\x10\x02\x12\x15\n" +
 	"\x11HOLD_STATE_VOIDED\x10\x03\x12\x16\n" +
-	"\x12HOLD_STATE_EXPIRED\x10\x04B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
+	"\x12HOLD_STATE_EXPIRED\x10\x04\x12\x17\n" +
+	"\x13HOLD_STATE_REPLACED\x10\x05B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
 
 var (
 	file_meridian_v1_operations_proto_rawDescOnce sync.Once
@@ -2597,24 +2655,26 @@ var file_meridian_v1_operations_proto_depIdxs = []int32{
 	5,  // 27: meridian.v1.LineDetails.original:type_name -> meridian.v1.Identity
 	2,  // 28: meridian.v1.Remainder.hold_state:type_name -> meridian.v1.HoldState
 	33, // 29: meridian.v1.Remainder.legs:type_name -> meridian.v1.Remainder.Leg
-	22, // 30: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
-	5,  // 31: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
-	22, // 32: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
-	22, // 33: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
-	5,  // 34: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
-	5,  // 35: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
-	1,  // 36: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
-	7,  // 37: meridian.v1.Operation.Amendment.debit_limit:type_name -> meridian.v1.DebitLimit
-	0,  // 38: meridian.v1.Operation.Amendment.remove_limit:type_name -> meridian.v1.WalletLimit
-	3,  // 39: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
-	5,  // 40: meridian.v1.DrawsReply.Draw.original:type_name -> meridian.v1.Identity
-	30, // 41: meridian.v1.LostRecord.Draw.draw:type_name -> meridian.v1.DrawsReply.Draw
-	36, // 42: meridian.v1.LostRecord.PostedLate.posted:type_name -> meridian.v1.Position
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	34, // 30: meridian.v1.Remainder.replaced_by:type_name -> meridian.v1.TransferId
+	22, // 31: meridian.v1.Operation.Transfer.legs:type_name -> meridian.v1.Operation.Leg
+	5,  // 32: meridian.v1.Operation.Transfer.refunds:type_name -> meridian.v1.Identity
+	22, // 33: meridian.v1.Operation.Hold.legs:type_name -> meridian.v1.Operation.Leg
+	5,  // 34: meridian.v1.Operation.Hold.replaces:type_name -> meridian.v1.Identity
+	22, // 35: meridian.v1.Operation.Capture.legs:type_name -> meridian.v1.Operation.Leg
+	5,  // 36: meridian.v1.Operation.Capture.hold:type_name -> meridian.v1.Identity
+	5,  // 37: meridian.v1.Operation.Void.hold:type_name -> meridian.v1.Identity
+	1,  // 38: meridian.v1.Operation.Amendment.status:type_name -> meridian.v1.WalletStatus
+	7,  // 39: meridian.v1.Operation.Amendment.debit_limit:type_name -> meridian.v1.DebitLimit
+	0,  // 40: meridian.v1.Operation.Amendment.remove_limit:type_name -> meridian.v1.WalletLimit
+	3,  // 41: meridian.v1.RecordedOperation.Step.action:type_name -> meridian.v1.RecordedOperation.Step.Action
+	5,  // 42: meridian.v1.DrawsReply.Draw.original:type_name -> meridian.v1.Identity
+	30, // 43: meridian.v1.LostRecord.Draw.draw:type_name -> meridian.v1.DrawsReply.Draw
+	36, // 44: meridian.v1.LostRecord.PostedLate.posted:type_name -> meridian.v1.Position
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_operations_proto_init() }
@@ -2650,6 +2710,7 @@ func file_meridian_v1_operations_proto_init() {
 		(*Operation_Amendment_DebitLimit)(nil),
 		(*Operation_Amendment_RemoveLimit)(nil),
 	}
+	file_meridian_v1_operations_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

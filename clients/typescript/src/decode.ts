@@ -88,12 +88,18 @@ function requestOf(wire: operations.Operation): Operation | undefined {
       };
     }
     case "hold": {
-      const { legs, expiry } = kind.value;
-      return { ...write, kind: "hold", legs: legsOf(legs), [expiry.case ?? "expiresAt"]: expiry.value };
+      const { legs, expiry, replaces } = kind.value;
+      return {
+        ...write,
+        kind: "hold",
+        legs: legsOf(legs),
+        [expiry.case ?? "expiresAt"]: expiry.value,
+        replaces: replaces && identityOf(replaces),
+      };
     }
     case "capture": {
-      const { legs, hold, keepRest } = kind.value;
-      return { ...write, kind: "capture", legs: legsOf(legs), hold: identityOf(hold), keepRest };
+      const { legs, hold, keepRest, allowTip } = kind.value;
+      return { ...write, kind: "capture", legs: legsOf(legs), hold: identityOf(hold), keepRest, allowTip };
     }
     case "void":
       return { ...write, kind: "void", hold: identityOf(kind.value.hold) };
@@ -121,9 +127,9 @@ function recordedOf({ transfer, operation }: WireRecord): Recorded {
     reference,
     ...labelsOf(keys, metadata),
   };
-  const { RESERVE, RELEASE } = operations.RecordedOperation_Step_Action;
+  const { RESERVE, REPLACE, RELEASE } = operations.RecordedOperation_Step_Action;
   const held = steps?.map(({ action, amount }) =>
-    action === RESERVE ? amount : action === RELEASE ? -amount : 0n,
+    action === RESERVE || action === REPLACE ? amount : action === RELEASE ? -amount : 0n,
   );
   return { owner, id, legs, reference, keys, metadata, request, held };
 }
@@ -152,9 +158,10 @@ function detailsOf({ kind, counterparty, heldChange, original }: operations.Line
   };
 }
 
-export function remainderOf({ holdState, captured, legs }: operations.Remainder): Remainder {
+export function remainderOf({ holdState, replacedBy, captured, legs }: operations.Remainder): Remainder {
   return {
     holdState: holdState ? spelled(operations.HoldState, holdState, "state") : undefined,
+    replacedBy: replacedBy && identityOf({ id: replacedBy }).id,
     captured,
     legs: legs.map(({ wallet, left, refunded }) => ({ wallet, left, refunded })),
   };

@@ -184,7 +184,10 @@ export function writeOf(it: Operation): CheckedWrite {
   const named = it.owner === undefined ? undefined : walletOf(it.owner);
   const legs = legsOf("legs" in it ? it.legs : [], "currency" in it ? it.currency : undefined);
   const currency = legs[0]?.currency ?? "";
-  if (it.kind === undefined && ("hold" in it || "expiresAt" in it || "expiresAfterNanos" in it)) {
+  if (
+    it.kind === undefined &&
+    ("hold" in it || "replaces" in it || "expiresAt" in it || "expiresAfterNanos" in it)
+  ) {
     throw malformed("a hold, capture or void must have its `kind`, or it would be taken for a transfer");
   }
   if (isPlain(it) && legs.every((leg) => leg.currency === currency)) {
@@ -211,11 +214,21 @@ function kindOf(it: Operation, legs: Required<Leg>[]): [Kind, usualOwner?: bigin
     }
     case "hold": {
       const [name, value] = oneOf({ expiresAt: it.expiresAt, expiresAfterNanos: it.expiresAfterNanos });
-      return [{ case: "hold", value: { legs, expiry: { case: name, value: signed(name, value) } } }];
+      const [expiry, replaces] = [
+        { case: name, value: signed(name, value) },
+        it.replaces && identityOf(it.replaces),
+      ];
+      return [{ case: "hold", value: { legs, expiry, replaces } }, replaces?.owner];
     }
     case "capture": {
       const hold = identityOf(it.hold);
-      return [{ case: "capture", value: { legs, hold, keepRest: it.keepRest === true } }, hold.owner];
+      return [
+        {
+          case: "capture",
+          value: { legs, hold, keepRest: it.keepRest === true, allowTip: it.allowTip === true },
+        },
+        hold.owner,
+      ];
     }
     case "void":
       return [{ case: "void", value: { hold: identityOf(it.hold) } }, it.hold.owner];

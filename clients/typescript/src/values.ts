@@ -58,6 +58,8 @@ export interface Hold extends Write {
   expiresAt?: bigint;
   /** Counted from the hold's own timestamp. */
   expiresAfterNanos?: bigint;
+  /** An open hold that ends as this one is placed. Its owner is then the default. */
+  replaces?: Identity;
 }
 
 /** Posts held money. */
@@ -68,6 +70,8 @@ export interface Capture extends Write {
   legs?: readonly Leg[];
   /** Otherwise the rest is freed. */
   keepRest?: boolean;
+  /** The debits may exceed what is left, if the funds allow. */
+  allowTip?: boolean;
 }
 
 /** Frees all that is left of a hold. */
@@ -223,8 +227,10 @@ export interface LineDetails {
 
 /** What has become of a hold, transfer or capture. No amount is negative. */
 export interface Remainder {
-  /** Of a hold: `open`, `captured`, `voided` or `expired`. */
+  /** Of a hold: `open`, `captured`, `voided`, `expired` or `replaced`. */
   holdState?: string;
+  /** The id of the hold that has replaced it, which has the same owner. */
+  replacedBy?: bigint;
   /** What a hold's captures have paid, if it has one currency. */
   captured?: bigint;
   /** A hold's debits, or the legs of anything else. `left` can still be captured or refunded. */

@@ -182,7 +182,8 @@ mod tests {
     #[test]
     fn operations_and_their_legs_are_counted_before_they_are_decoded() {
         let hold = |legs| {
-            let hold = pb::operation::Hold { legs: vec![Default::default(); legs], expiry: None };
+            let hold =
+                pb::operation::Hold { legs: vec![Default::default(); legs], ..<_>::default() };
             pb::Operation { kind: Some(pb::operation::Kind::Hold(hold)), ..<_>::default() }
         };
         let alone = |legs| check::<pb::Operation>(&hold(legs).encode_to_vec()).is_ok();

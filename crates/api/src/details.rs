@@ -22,6 +22,7 @@ fn state_of(state: HoldState) -> pb::HoldState {
         HoldState::Captured => pb::HoldState::Captured,
         HoldState::Voided => pb::HoldState::Voided,
         HoldState::Expired => pb::HoldState::Expired,
+        HoldState::Replaced => pb::HoldState::Replaced,
     }
 }
 
@@ -49,11 +50,16 @@ impl pb::StatementLine {
 }
 
 impl From<Remainder> for pb::Remainder {
-    fn from(Remainder { hold_state, captured, legs }: Remainder) -> Self {
+    fn from(Remainder { hold_state, replaced_by, captured, legs }: Remainder) -> Self {
         let leg =
             |LegRemainder { wallet, left, refunded }| pb::remainder::Leg { wallet, left, refunded };
         let hold_state = hold_state.map_or(pb::HoldState::Unspecified, state_of).into();
-        Self { hold_state, captured, legs: legs.into_iter().map(leg).collect() }
+        Self {
+            hold_state,
+            replaced_by: replaced_by.map(Into::into),
+            captured,
+            legs: legs.into_iter().map(leg).collect(),
+        }
     }
 }
 
@@ -68,6 +74,7 @@ impl TryFrom<pb::Remainder> for Remainder {
         }
         Ok(Self {
             hold_state,
+            replaced_by: wire.replaced_by.map(Into::into),
             captured: wire.captured,
             legs: wire.legs.into_iter().map(leg).collect(),
         })

@@ -85,16 +85,29 @@ impl From<&Kind> for wire::Kind {
                     privileged,
                 })
             }
-            Kind::Hold { expiry, .. } => {
+            Kind::Hold { expiry, .. } | Kind::Replace { expiry, .. } => {
                 let expiry = match expiry {
                     Expiry::At(at) => wire::hold::Expiry::ExpiresAt(at.as_nanos()),
                     Expiry::After(span) => wire::hold::Expiry::ExpiresAfterNanos(span.as_nanos()),
                 };
-                Self::Hold(wire::Hold { legs, expiry: Some(expiry) })
+                Self::Hold(wire::Hold {
+                    legs,
+                    expiry: Some(expiry),
+                    replaces: kind.original().map(Into::into),
+                })
             }
-            Kind::Capture { hold, keeps_rest: keep_rest, .. } => {
-                Self::Capture(wire::Capture { legs, hold: Some(hold.into()), keep_rest })
-            }
+            Kind::Capture { hold, keeps_rest: keep_rest, .. } => Self::Capture(wire::Capture {
+                legs,
+                hold: Some(hold.into()),
+                keep_rest,
+                allow_tip: false,
+            }),
+            Kind::CaptureWithTip { hold, .. } => Self::Capture(wire::Capture {
+                legs,
+                hold: Some(hold.into()),
+                keep_rest: false,
+                allow_tip: true,
+            }),
             Kind::Void { hold } => Self::Void(wire::Void { hold: Some(hold.into()) }),
             Kind::Amend { wallet, amendment } => {
                 let change = match amendment {
@@ -131,15 +144,25 @@ impl TryFrom<wire::Kind> for Kind {
                 legs: asked(&it.legs)?,
                 is_privileged: it.privileged,
             },
-            wire::Kind::Hold(it) => Self::Hold {
-                expiry: match it.expiry.ok_or(Malformed("a hold has no expiry"))? {
+            wire::Kind::Hold(it) => {
+                let expiry = match it.expiry.ok_or(Malformed("a hold has no expiry"))? {
                     wire::hold::Expiry::ExpiresAt(nanos) => Expiry::At(instant(nanos)?),
                     wire::hold::Expiry::ExpiresAfterNanos(it) => {
                         Expiry::After(Span::from_nanos(it))
                     }
-                },
-                legs: asked(&it.legs)?,
-            },
+                };
+                let legs = asked(&it.legs)?;
+                match it.replaces {
+                    Some(hold) => Self::Replace { hold: hold.try_into()?, legs, expiry },
+                    None => Self::Hold { legs, expiry },
+                }
+            }
+            wire::Kind::Capture(wire::Capture { allow_tip: true, keep_rest: true, .. }) => {
+                return Err(Malformed("a capture that allows a tip cannot keep the rest").into());
+            }
+            wire::Kind::Capture(it) if it.allow_tip => {
+                Self::CaptureWithTip { hold: required_hold(it.hold)?, legs: asked(&it.legs)? }
+            }
             wire::Kind::Capture(it) => Self::Capture {
                 hold: required_hold(it.hold)?,
                 legs: asked(&it.legs)?,
@@ -234,6 +257,7 @@ impl pb::RecordedOperation {
     pub fn of(transfer: &Transfer) -> Option<Self> {
         let Operation { plan, kind, .. } = transfer.operation.as_deref()?;
         let step = |&Step { wallet, currency, action }| {
+            let released = matches!(action, Action::Replace { .. }).then(|| action.released());
             let (action, amount) = match action {
                 Action::Post => (step::Action::Post, 0),
                 Action::PostPrivileged => (step::Action::PostPrivileged, 0),
@@ -241,9 +265,11 @@ impl pb::RecordedOperation {
                 Action::Expect => (step::Action::Expect, 0),
                 Action::Release(amount) => (step::Action::Release, amount),
                 Action::Amend(_) => (step::Action::Amend, 0),
+                Action::Replace { .. } => (step::Action::Replace, action.held_change()),
+                Action::Verify => (step::Action::Verify, 0),
             };
             let (currency, action) = (currency.to_string(), action.into());
-            pb::recorded_operation::Step { wallet, currency, action, amount }
+            pb::recorded_operation::Step { wallet, currency, action, amount, released }
         };
         let hold_expires_at = match plan.hold {
             Some((_, Expiry::At(at))) if kind.original().is_some() => Some(at.as_nanos()),
@@ -264,7 +290,16 @@ impl pb::RecordedOperation {
                 (step::Action::Expect, _) => Action::Expect,
                 (step::Action::Release, _) => Action::Release(wire.amount),
                 (step::Action::Amend, Kind::Amend { amendment, .. }) => Action::Amend(*amendment),
-                (step::Action::Amend, _) => return None,
+                (step::Action::Replace, &Kind::Replace { expiry, .. }) => {
+                    let released = wire.released?;
+                    Action::Replace {
+                        released,
+                        reserved: released.checked_add(wire.amount)?,
+                        expiry,
+                    }
+                }
+                (step::Action::Verify, _) => Action::Verify,
+                (step::Action::Amend | step::Action::Replace, _) => return None,
             };
             Some(Step { wallet: wire.wallet, currency: wire.currency.parse().ok()?, action })
         };

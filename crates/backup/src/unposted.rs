@@ -64,11 +64,8 @@ impl Unposted {
                     } else if let Some((_, expiry)) = plan.hold
                         && missing.iter().all(|leg| leg.wallet != wallet)
                     {
-                        self.hold(
-                            expiry.of_hold_placed_at(timestamp),
-                            wallet,
-                            action.held_change(),
-                        );
+                        let changes = action.hold_changes((position.identity, expiry), position);
+                        changes.for_each(|it| self.hold(it.expiry, wallet, it.amount));
                     }
                 }
             }

@@ -60,12 +60,17 @@ fn operation(
             ("hold", _) => {
                 Kind::Hold { legs: legs(), expiry: Expiry::After(Span::from_secs(parse(first))) }
             }
+            ("replace", Some(hold)) => {
+                Kind::Replace { hold, legs: legs(), expiry: Expiry::After(Span::from_secs(60)) }
+            }
+            ("tip", Some(hold)) => Kind::CaptureWithTip { hold, legs: legs() },
             ("void", Some(hold)) => Kind::Void { hold },
             ("capture", Some(hold)) => Kind::Capture { hold, legs: legs(), keeps_rest: false },
             (_, refunds) => Kind::Transfer { legs: legs(), refunds, is_privileged: false },
         };
     let deadline = (command == "until").then(|| Timestamp::from_nanos(parse(first)));
-    Transfer::of_kind(id, None, kind, deadline, "".into())
+    let owner = kind.is_hold_for_zero().then(|| kind.legs()[0].wallet);
+    Transfer::of_kind(id, owner, kind, deadline, "".into())
 }
 
 async fn applied(client: &Client, operation: Transfer) -> String {
@@ -78,10 +83,8 @@ async fn applied(client: &Client, operation: Transfer) -> String {
 async fn details(client: &Client, identity: Identity) -> Result<Vec<String>, Error> {
     let (found, timestamp) = client.lookup_with_timestamp(identity).await?;
     let Found::Final(found) = found else { return Ok(vec![timestamp.to_string()]) };
-    let line = |&Step { wallet, currency, action }| match action {
-        Action::Reserve(amount) => format!("{wallet} {currency} {amount}"),
-        Action::Release(amount) => format!("{wallet} {currency} {}", -amount),
-        _ => format!("{wallet} {currency} 0"),
+    let line = |&Step { wallet, currency, action }: &Step| {
+        format!("{wallet} {currency} {}", action.held_change())
     };
     let mut lines =
         Vec::from_iter(found.0.operation.iter().flat_map(|it| &it.plan.steps).map(line));
@@ -146,7 +149,7 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
         }
         [
             "hold" | "capture" | "void" | "refund" | "until" | "freeze" | "limit" | "cap"
-            | "window",
+            | "window" | "replace" | "tip",
             id,
             first,
             ..,
@@ -245,6 +248,7 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
             if let (_, Some(left)) = client.lookup_with_remainder(identity).await? {
                 let state = left.hold_state.map_or("none", HoldState::name);
                 lines.push(format!("{state} {}", left.captured.unwrap_or(0)));
+                lines.extend(left.replaced_by.map(|id| id.to_string()));
                 let line =
                     |LegRemainder { wallet, left, refunded }| format!("{wallet} {left} {refunded}");
                 lines.extend(left.legs.into_iter().map(line));

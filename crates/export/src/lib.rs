@@ -32,8 +32,10 @@ impl<'a> Posted<'a> {
         let kind = match transfer.kind() {
             None | Some(Kind::Transfer { refunds: None, .. }) => "transfer",
             Some(Kind::Transfer { .. }) => "refund",
-            Some(Kind::Capture { .. }) => "capture",
-            Some(Kind::Hold { .. } | Kind::Void { .. } | Kind::Amend { .. }) => return None,
+            Some(Kind::Capture { .. } | Kind::CaptureWithTip { .. }) => "capture",
+            Some(
+                Kind::Hold { .. } | Kind::Replace { .. } | Kind::Void { .. } | Kind::Amend { .. },
+            ) => return None,
         };
         let posted = Self { timestamp: outcome.timestamp, kind, transfer, currency: *currency };
         (outcome.verdict == Verdict::Confirmed).then_some(posted)

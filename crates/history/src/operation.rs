@@ -23,6 +23,8 @@ pub enum Kind {
     Capture { hold: Identity, keeps_rest: bool },
     Void { hold: Identity },
     Amend { wallet: WalletId, amendment: Amendment },
+    Replace { hold: Identity, expiry: Expiry },
+    CaptureWithTip { hold: Identity },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,7 +41,10 @@ impl Kind {
     pub fn original(self) -> Option<Identity> {
         match self {
             Self::Transfer { refunds, .. } => refunds,
-            Self::Capture { hold, .. } | Self::Void { hold } => Some(hold),
+            Self::Capture { hold, .. }
+            | Self::Void { hold }
+            | Self::Replace { hold, .. }
+            | Self::CaptureWithTip { hold } => Some(hold),
             Self::Hold(_) | Self::Amend { .. } => None,
         }
     }
@@ -87,6 +92,8 @@ impl From<&Transfer> for Operation {
             model::Kind::Capture { hold, keeps_rest, .. } => Kind::Capture { hold, keeps_rest },
             model::Kind::Void { hold } => Kind::Void { hold },
             model::Kind::Amend { wallet, amendment } => Kind::Amend { wallet, amendment },
+            model::Kind::Replace { hold, expiry, .. } => Kind::Replace { hold, expiry },
+            model::Kind::CaptureWithTip { hold, .. } => Kind::CaptureWithTip { hold },
         };
         Self { identity, kind, legs: legs.collect(), deadline: deadline.map(Deadline::At) }
     }
@@ -105,6 +112,8 @@ impl TryFrom<&Operation> for Transfer {
             Kind::Capture { hold, keeps_rest } => model::Kind::Capture { hold, legs, keeps_rest },
             Kind::Void { hold } => model::Kind::Void { hold },
             Kind::Amend { wallet, amendment } => model::Kind::Amend { wallet, amendment },
+            Kind::Replace { hold, expiry } => model::Kind::Replace { hold, legs, expiry },
+            Kind::CaptureWithTip { hold } => model::Kind::CaptureWithTip { hold, legs },
         };
         let Identity { owner, id } = operation.identity;
         Self::of_kind(id, Some(owner), kind, operation.valid_until(), Default::default())

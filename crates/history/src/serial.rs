@@ -8,7 +8,7 @@ use std::collections::BinaryHeap;
 
 use meridian_model::{
     Amendment, Expiry, Few, HoldState, Identity, Leg, LegRemainder, OpenHold, Reason, Remainder,
-    Terms, WalletId, WalletLimits, WalletState, WalletStatus,
+    Terms, TransferId, WalletId, WalletLimits, WalletState, WalletStatus,
 };
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
@@ -32,6 +32,7 @@ struct Original {
     expiry: Option<Timestamp>,
     draws: Vec<(Timestamp, Leg)>,
     settled_at: Option<Timestamp>,
+    replaced_by: Option<TransferId>,
 }
 
 impl Original {
@@ -46,6 +47,10 @@ impl Original {
         drawn.fold(whole, |left, (_, leg)| (left - leg.change.saturating_abs()).max(0))
     }
 
+    fn is_for_zero(&self) -> bool {
+        self.legs.iter().all(|leg| leg.change == 0)
+    }
+
     fn has_ended(&self, now: Timestamp) -> bool {
         self.settled_at.is_some() || self.expiry.is_some_and(|expiry| expiry < now)
     }
@@ -54,6 +59,7 @@ impl Original {
         let credits = self.draws.iter().filter(|(then, leg)| *then <= at && leg.change > 0);
         let paid: i128 = credits.map(|it| i128::from(it.1.change)).sum();
         let hold_state = self.expiry.map(|expiry| match self.settled_at.filter(|&it| it <= at) {
+            Some(_) if self.replaced_by.is_some() => HoldState::Replaced,
             Some(_) if paid > 0 => HoldState::Captured,
             Some(_) => HoldState::Voided,
             None if expiry < at => HoldState::Expired,
@@ -71,7 +77,8 @@ impl Original {
         let shown =
             self.legs.iter().filter(|it| it.change < 0 || it.change > 0 && hold_state.is_none());
         let captured = hold_state.filter(|_| has_sum).map(|_| paid as i64);
-        Remainder { hold_state, captured, legs: shown.map(of).collect() }
+        let replaced_by = self.replaced_by.filter(|_| hold_state == Some(HoldState::Replaced));
+        Remainder { hold_state, replaced_by, captured, legs: shown.map(of).collect() }
     }
 
     /// What a hold that has not expired reserves.
@@ -212,6 +219,10 @@ impl SerialLedger {
         let is_allowed = |leg: &Leg| match original.change_of(leg.wallet) {
             _ if leg.change == 0 => true,
             first if is_refund => first.signum() == -leg.change.signum(),
+            held if matches!(it.kind, Kind::Replace { .. }) => leg.change < 0 || held >= 0,
+            _ if original.is_for_zero() && matches!(it.kind, Kind::CaptureWithTip { .. }) => {
+                (leg.wallet == it.identity.owner) == (leg.change < 0)
+            }
             held => (held < 0) == (leg.change < 0),
         };
         if !it.legs.iter().all(is_allowed) {
@@ -258,7 +269,10 @@ impl SerialLedger {
         let terms = |wallet| self.terms_at(wallet, wallets.opened_with(wallet), now);
         object(it.valid_until().is_some_and(|deadline| now > deadline), Reason::Deadline, owner);
         let is_privileged = matches!(it.kind, Kind::Transfer { is_privileged: true, .. });
-        let is_capture = matches!(it.kind, Kind::Capture { .. });
+        let is_capture = matches!(it.kind, Kind::Capture { .. } | Kind::CaptureWithTip { .. });
+        let may_exceed = matches!(it.kind, Kind::Replace { .. } | Kind::CaptureWithTip { .. });
+        let is_for_zero =
+            matches!(it.kind, Kind::Hold(_)) && it.legs.iter().all(|leg| leg.change == 0);
         let original = it.kind.original().and_then(|identity| self.originals.get(&identity));
         for &Leg { wallet, change } in it.legs.iter() {
             let (limit, status) = terms(wallet);
@@ -268,21 +282,31 @@ impl SerialLedger {
                 Reason::Closed,
                 wallet,
             );
-            let is_frozen = status == WalletStatus::Frozen && change != 0
-                || status == WalletStatus::DebitsFrozen && change < 0
-                || status == WalletStatus::CreditsFrozen && change > 0;
+            let side = if !is_for_zero {
+                change
+            } else if wallet == owner {
+                -1
+            } else {
+                1
+            };
+            let is_frozen = status == WalletStatus::Frozen && side != 0
+                || status == WalletStatus::DebitsFrozen && side < 0
+                || status == WalletStatus::CreditsFrozen && side > 0;
             object(is_frozen && !is_privileged, Reason::Frozen, wallet);
-            if change < 0 && !is_privileged && !is_capture {
+            let held = original.filter(|it| may_exceed && it.change_of(wallet) < 0);
+            let needed =
+                -i128::from(change) - held.map_or(0, |it| i128::from(it.left(wallet, now)));
+            if needed > 0 && !is_privileged && (may_exceed || !is_capture) {
                 let free = wallets.posted(wallet) - self.held(wallet) + i128::from(limit);
-                object(free + i128::from(change) < 0, Reason::Funds, wallet);
+                object(free < needed, Reason::Funds, wallet);
                 if let Some(limit) = self.limits_at(wallet, now).debit_limit {
                     let used = self.debited_after(wallet, now - limit.window) + self.held(wallet);
-                    object(used - i128::from(change) > limit.amount.into(), Reason::Limit, wallet);
+                    object(used + needed > limit.amount.into(), Reason::Limit, wallet);
                 }
             }
             if change > 0
                 && !is_privileged
-                && !matches!(it.kind, Kind::Hold(_))
+                && !matches!(it.kind, Kind::Hold(_) | Kind::Replace { .. })
                 && let Some(cap) = self.limits_at(wallet, now).max_balance
             {
                 object(
@@ -291,14 +315,24 @@ impl SerialLedger {
                     wallet,
                 );
             }
-            if let Some(original) = original.filter(|_| change < 0 || !is_capture) {
+            if let Some(original) = original.filter(|_| !may_exceed && (change < 0 || !is_capture))
+            {
                 let left = if original.has_ended(now) { 0 } else { original.left(wallet, now) };
                 object(change.saturating_abs() > left, Reason::Exceeded, wallet);
             }
         }
+        if let Kind::Hold(Expiry::At(expiry)) | Kind::Replace { expiry: Expiry::At(expiry), .. } =
+            it.kind
+        {
+            object(now > expiry, Reason::Expired, owner);
+        }
         match (it.kind, original) {
-            (Kind::Hold(Expiry::At(expiry)), _) => object(now > expiry, Reason::Expired, owner),
-            (_, Some(&Original { expiry: Some(expiry), settled_at, .. })) => {
+            (kind, Some(hold @ &Original { expiry: Some(expiry), settled_at, .. })) => {
+                object(
+                    matches!(kind, Kind::Capture { .. }) && hold.is_for_zero(),
+                    Reason::Exceeded,
+                    owner,
+                );
                 object(settled_at.is_some(), Reason::Settled, owner);
                 object(now > expiry, Reason::Expired, owner);
             }
@@ -322,10 +356,17 @@ impl SerialLedger {
         }
         let remembered = |expiry| {
             let legs = it.legs.clone();
-            Original { legs, confirmed_at: now, expiry, draws: Vec::new(), settled_at: None }
+            Original {
+                legs,
+                confirmed_at: now,
+                expiry,
+                draws: Vec::new(),
+                settled_at: None,
+                replaced_by: None,
+            }
         };
         match it.kind {
-            Kind::Hold(expiry) => {
+            Kind::Hold(expiry) | Kind::Replace { expiry, .. } => {
                 let expiry = expiry.of_hold_placed_at(now);
                 self.originals.insert(it.identity, remembered(Some(expiry)));
                 self.expiries.push(Reverse((expiry, it.identity)));
@@ -335,10 +376,15 @@ impl SerialLedger {
             Kind::Amend { wallet, amendment } => {
                 self.amendments.entry(wallet).or_default().push((now, amendment));
             }
-            Kind::Transfer { .. } | Kind::Capture { .. } if may_be_refunded => {
+            Kind::Transfer { .. } | Kind::Capture { .. } | Kind::CaptureWithTip { .. }
+                if may_be_refunded =>
+            {
                 self.originals.insert(it.identity, remembered(None));
             }
-            Kind::Transfer { .. } | Kind::Capture { .. } | Kind::Void { .. } => {}
+            Kind::Transfer { .. }
+            | Kind::Capture { .. }
+            | Kind::CaptureWithTip { .. }
+            | Kind::Void { .. } => {}
         }
         for leg in it.legs.iter().filter(|leg| leg.change < 0) {
             if let Some(debits) = self.debits.get_mut(&leg.wallet) {
@@ -355,7 +401,10 @@ impl SerialLedger {
             self.count_as_held(identity, -1);
         }
         let original = self.originals.get_mut(&identity).expect("it was just found");
-        original.draws.extend(it.legs.iter().map(|&leg| (now, leg)));
+        match it.kind {
+            Kind::Replace { .. } => original.replaced_by = Some(it.identity.id),
+            _ => original.draws.extend(it.legs.iter().map(|&leg| (now, leg))),
+        }
         if is_held {
             let keeps_rest = matches!(it.kind, Kind::Capture { keeps_rest: true, .. });
             if !keeps_rest || original.reserved(now).all(|(_, amount)| amount == 0) {

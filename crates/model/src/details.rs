@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::Timestamp;
 
-use crate::{Identity, Kind, Transfer, WalletId};
+use crate::{Identity, Kind, Transfer, TransferId, WalletId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LineKind {
@@ -42,7 +42,7 @@ pub struct LineDetails {
     pub counterparty: Option<WalletId>,
     /// How much more of the wallet is held afterwards.
     pub held_change: i64,
-    /// The hold that it settles, or the transfer that it refunds.
+    /// The hold that it settles or replaces, or the transfer that it refunds.
     pub original: Option<Identity>,
     pub reference: Box<str>,
 }
@@ -53,8 +53,8 @@ impl LineDetails {
         let kind = match transfer.kind() {
             None | Some(Kind::Transfer { refunds: None, .. }) => LineKind::Transfer,
             Some(Kind::Transfer { .. }) => LineKind::Refund,
-            Some(Kind::Hold { .. }) => LineKind::Hold,
-            Some(Kind::Capture { .. }) => LineKind::Capture,
+            Some(Kind::Hold { .. } | Kind::Replace { .. }) => LineKind::Hold,
+            Some(Kind::Capture { .. } | Kind::CaptureWithTip { .. }) => LineKind::Capture,
             Some(Kind::Void { .. }) => LineKind::Void,
             Some(Kind::Amend { .. }) => LineKind::Terms,
         };
@@ -86,7 +86,7 @@ impl LineDetails {
 fn counterparty(transfer: &Transfer, wallet: WalletId) -> Option<WalletId> {
     let steps = transfer.operation.as_ref().map_or(&[][..], |it| &it.plan.steps);
     let held = match transfer.kind() {
-        Some(Kind::Hold { legs, .. }) => &legs[..],
+        Some(Kind::Hold { legs, .. } | Kind::Replace { legs, .. }) => &legs[..],
         _ => &[],
     };
     let legs = transfer.legs.iter().enumerate().map(|(at, leg)| {
@@ -108,10 +108,12 @@ pub enum HoldState {
     Voided,
     /// It was still open at its expiry. Captures may have taken part of it before.
     Expired,
+    Replaced,
 }
 
 impl HoldState {
-    pub const ALL: [Self; 4] = [Self::Open, Self::Captured, Self::Voided, Self::Expired];
+    pub const ALL: [Self; 5] =
+        [Self::Open, Self::Captured, Self::Voided, Self::Expired, Self::Replaced];
 
     /// As commands spell it.
     pub fn name(self) -> &'static str {
@@ -120,6 +122,7 @@ impl HoldState {
             Self::Captured => "captured",
             Self::Voided => "voided",
             Self::Expired => "expired",
+            Self::Replaced => "replaced",
         }
     }
 }
@@ -129,6 +132,8 @@ impl HoldState {
 pub struct Remainder {
     /// Only a hold has one.
     pub hold_state: Option<HoldState>,
+    /// The id of the hold that has replaced it, which has the same owner.
+    pub replaced_by: Option<TransferId>,
     /// What a hold's captures have paid, unless it has several currencies or its debits sum to over 64 bits.
     pub captured: Option<i64>,
     /// A hold's debits, or the legs of anything else. They are sorted by wallet, and none was zero.

@@ -58,15 +58,29 @@ pub enum Kind {
         wallet: WalletId,
         amendment: Amendment,
     },
+    /// Ends a hold and places this one in the same instant, which raises, lowers or extends it. Only what it
+    /// adds needs funds.
+    Replace {
+        hold: Identity,
+        legs: Vec<AskedLeg>,
+        expiry: Expiry,
+    },
+    /// A final capture whose debits may exceed what is left. The excess needs funds as any debit does.
+    CaptureWithTip {
+        hold: Identity,
+        legs: Vec<AskedLeg>,
+    },
 }
 
 impl Kind {
     /// Sorted by wallet.
     pub fn legs(&self) -> &[AskedLeg] {
         match self {
-            Self::Transfer { legs, .. } | Self::Hold { legs, .. } | Self::Capture { legs, .. } => {
-                legs
-            }
+            Self::Transfer { legs, .. }
+            | Self::Hold { legs, .. }
+            | Self::Capture { legs, .. }
+            | Self::Replace { legs, .. }
+            | Self::CaptureWithTip { legs, .. } => legs,
             Self::Void { .. } | Self::Amend { .. } => &[],
         }
     }
@@ -75,9 +89,30 @@ impl Kind {
     pub fn original(&self) -> Option<Identity> {
         match *self {
             Self::Transfer { refunds, .. } => refunds,
-            Self::Capture { hold, .. } | Self::Void { hold } => Some(hold),
+            Self::Capture { hold, .. }
+            | Self::Void { hold }
+            | Self::Replace { hold, .. }
+            | Self::CaptureWithTip { hold, .. } => Some(hold),
             Self::Hold { .. } | Self::Amend { .. } => None,
         }
+    }
+
+    /// Of the hold that it places.
+    pub fn expiry(&self) -> Option<Expiry> {
+        match *self {
+            Self::Hold { expiry, .. } | Self::Replace { expiry, .. } => Some(expiry),
+            _ => None,
+        }
+    }
+
+    /// Whether it may take more of a wallet than its hold has left.
+    pub fn may_exceed_hold(&self) -> bool {
+        matches!(self, Self::Replace { .. } | Self::CaptureWithTip { .. })
+    }
+
+    /// Whether it is a hold that reserves nothing, and only shows that its owner may pay its other wallets.
+    pub fn is_hold_for_zero(&self) -> bool {
+        matches!(self, Self::Hold { legs, .. } if legs.iter().all(|leg| leg.change == 0))
     }
 }
 
@@ -239,7 +274,10 @@ impl Transfer {
     ) -> Result<Self, Invalid> {
         memo.check()?;
         let usual_owner = match kind {
-            Kind::Hold { expiry: Expiry::After(span), .. } if span <= Span::ZERO => {
+            Kind::Hold { expiry: Expiry::After(span), .. }
+            | Kind::Replace { expiry: Expiry::After(span), .. }
+                if span <= Span::ZERO =>
+            {
                 return Err(Invalid::Expiry);
             }
             Kind::Amend { amendment, .. } if let Err(invalid) = amendment.check() => {
@@ -254,23 +292,39 @@ impl Transfer {
             {
                 return Err(Invalid::WrongOwner { required: hold.owner });
             }
+            // Likewise what it adds to the hold.
+            Kind::Replace { hold, .. } | Kind::CaptureWithTip { hold, .. }
+                if owner.is_some_and(|owner| owner != hold.owner) =>
+            {
+                return Err(Invalid::WrongOwner { required: hold.owner });
+            }
             Kind::Amend { wallet, .. } => Some(wallet),
             _ => kind.original().map(|original| original.owner),
         };
         let leg = |it: &AskedLeg| Leg { wallet: it.wallet, change: it.change };
         let legs: Few<Leg> = kind.legs().iter().map(leg).collect();
         let mut transfer = match usual_owner.map(|it| Identity { owner: owner.unwrap_or(it), id }) {
-            Some(identity) if legs.is_empty() && !matches!(kind, Kind::Transfer { .. }) => {
+            Some(identity)
+                if legs.is_empty()
+                    && !matches!(kind, Kind::Transfer { .. })
+                    && !kind.may_exceed_hold() =>
+            {
                 Self { identity, legs, currency: None, memo, operation: None }
             }
             Some(identity) => {
                 let among_legs = owner.filter(|_| owner != usual_owner);
                 Self { identity, ..Self::new(id, among_legs, legs, None, memo)? }
             }
+            None if let Some(owner) = owner.filter(|_| kind.is_hold_for_zero()) => {
+                Self::of_zeros(Identity { owner, id }, legs, memo)?
+            }
             None => Self::new(id, owner, legs, None, memo)?,
         };
-        if let Kind::Transfer { legs, .. } | Kind::Hold { legs, .. } | Kind::Capture { legs, .. } =
-            &mut kind
+        if let Kind::Transfer { legs, .. }
+        | Kind::Hold { legs, .. }
+        | Kind::Capture { legs, .. }
+        | Kind::Replace { legs, .. }
+        | Kind::CaptureWithTip { legs, .. } = &mut kind
         {
             legs.sort_unstable_by_key(|leg| leg.wallet);
         }
@@ -280,11 +334,26 @@ impl Transfer {
             {
                 return Ok(Self { currency: legs[0].currency, ..transfer });
             }
-            Kind::Hold { .. } => transfer.legs.iter_mut().for_each(|leg| leg.change = 0),
+            Kind::Hold { .. } | Kind::Replace { .. } => {
+                transfer.legs.iter_mut().for_each(|leg| leg.change = 0)
+            }
             _ => {}
         }
         transfer.operation = Some(Box::new(Operation { plan: Plan::default(), kind, deadline }));
         Ok(transfer)
+    }
+
+    /// As [`Transfer::new`] would make it, if its legs did not have to move something.
+    fn of_zeros(identity: Identity, mut legs: Few<Leg>, memo: Memo) -> Result<Self, Invalid> {
+        let Identity { owner, id } = identity;
+        legs.sort_unstable_by_key(|leg| leg.wallet);
+        match Self::new(id, Some(owner), legs.clone(), None, memo.clone()) {
+            Err(Invalid::MovesNothing) if legs.iter().any(|leg| leg.wallet == owner) => {
+                Ok(Self { identity, legs, currency: None, memo, operation: None })
+            }
+            Err(Invalid::MovesNothing) => Err(Invalid::OwnerNotALeg { owner }),
+            other => other,
+        }
     }
 
     /// `None` for a plain transfer.
@@ -299,11 +368,11 @@ impl Transfer {
         self.kind()?.original()
     }
 
-    /// Whether it is a void or a final capture.
+    /// Whether it is a void or a final capture, or replaces its hold.
     #[inline]
     pub fn ends_hold(&self) -> bool {
         match self.kind() {
-            Some(Kind::Void { .. }) => true,
+            Some(Kind::Void { .. } | Kind::Replace { .. } | Kind::CaptureWithTip { .. }) => true,
             Some(Kind::Capture { legs, keeps_rest, .. }) => legs.is_empty() || !keeps_rest,
             _ => false,
         }
@@ -335,11 +404,12 @@ impl Transfer {
     /// The wallets that a token must be allowed to debit in order to send this.
     ///
     /// For a capture or a void that is the hold's owner alone. Whoever placed the hold was allowed
-    /// to debit the held wallets, and by choosing the owner said who may settle it.
+    /// to debit the held wallets, and by choosing the owner said who may settle it. What may exceed the hold takes both.
     pub fn authorising_wallets(&self) -> impl Iterator<Item = WalletId> {
         let (plain, asked, owner): (&[Leg], &[AskedLeg], _) = match self.kind() {
             None => (&self.legs, &[], None),
             Some(Kind::Transfer { legs, .. } | Kind::Hold { legs, .. }) => (&[], legs, None),
+            Some(kind) if kind.may_exceed_hold() => (&[], kind.legs(), Some(self.identity.owner)),
             Some(kind) => (&[], &[], Some(kind.original().unwrap_or(self.identity).owner)),
         };
         let plain = plain.iter().filter(|leg| leg.change < 0).map(|leg| leg.wallet);
@@ -354,10 +424,13 @@ impl Transfer {
     /// Why it cannot commit at this timestamp or any later one, if it has been planned.
     #[inline]
     pub fn too_late_at(&self, timestamp: Timestamp) -> Option<Reason> {
-        let Operation { plan, deadline, .. } = self.operation.as_deref()?;
-        match (*deadline, plan.hold) {
-            (Some(deadline), _) if timestamp > deadline => Some(Reason::Deadline),
-            (_, Some((_, Expiry::At(expiry)))) if timestamp > expiry => Some(Reason::Expired),
+        let Operation { plan, deadline, kind } = self.operation.as_deref()?;
+        let has_passed = |expiry| matches!(expiry, Some(Expiry::At(it)) if timestamp > it);
+        match *deadline {
+            Some(deadline) if timestamp > deadline => Some(Reason::Deadline),
+            _ if has_passed(plan.hold.map(|it| it.1)) || has_passed(kind.expiry()) => {
+                Some(Reason::Expired)
+            }
             _ => None,
         }
     }

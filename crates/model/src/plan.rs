@@ -6,7 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Amendment, Currency, Expiry, GroupId, Identity, Leg, Sharding, Transfer, TransferId, WalletId,
+    Amendment, Currency, Expiry, GroupId, Identity, Leg, OpenHold, Position, Sharding, Transfer,
+    TransferId, WalletId,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,9 +54,17 @@ pub enum Action {
     Reserve(i64),
     /// A hold's credit. The wallet must be able to take money.
     Expect,
-    /// So much less is held. The leg's debit comes out of that, and the rest is freed.
+    /// So much less is held. The leg's debit comes out of that, and the rest is freed. A debit beyond it is a tip.
     Release(i64),
     Amend(Amendment),
+    /// The plan's hold reserves so much less, and the operation itself so much until this expiry.
+    Replace {
+        released: i64,
+        reserved: i64,
+        expiry: Expiry,
+    },
+    /// The payer of a hold for zero. The wallet must be able to pay.
+    Verify,
 }
 
 impl Action {
@@ -67,8 +76,48 @@ impl Action {
         match self {
             Self::Reserve(amount) => amount,
             Self::Release(amount) => amount.wrapping_neg(),
-            Self::Post | Self::PostPrivileged | Self::Expect | Self::Amend(_) => 0,
+            Self::Replace { released, reserved, .. } => reserved.wrapping_sub(released),
+            Self::Post | Self::PostPrivileged | Self::Expect | Self::Amend(_) | Self::Verify => 0,
         }
+    }
+
+    /// How much less the plan's hold reserves afterwards.
+    pub fn released(self) -> i64 {
+        if let Self::Release(released) | Self::Replace { released, .. } = self {
+            released
+        } else {
+            0
+        }
+    }
+
+    /// How much a new hold reserves.
+    pub fn reserved(self) -> i64 {
+        if let Self::Reserve(reserved) | Self::Replace { reserved, .. } = self {
+            reserved
+        } else {
+            0
+        }
+    }
+
+    /// [`Self::held_change`] by hold, for a commit `by` whose plan has this hold. No amount is zero.
+    pub fn hold_changes(
+        self,
+        (hold, expiry): (Identity, Expiry),
+        by: Position,
+    ) -> impl Iterator<Item = OpenHold> {
+        let change = |hold, amount, expiry: Expiry| OpenHold {
+            hold,
+            amount,
+            expiry: expiry.of_hold_placed_at(by.timestamp),
+        };
+        let changes = match self {
+            Self::Replace { released, reserved, expiry: new } => [
+                Some(change(hold, released.wrapping_neg(), expiry)),
+                Some(change(by.identity, reserved, new)),
+            ],
+            _ => [Some(change(hold, self.held_change(), expiry)), None],
+        };
+        changes.into_iter().flatten().filter(|it| it.amount != 0)
     }
 }
 
@@ -105,7 +154,8 @@ impl Transfer {
         let action = self.operation.as_ref().map(|it| it.plan.action_on(leg.wallet));
         leg.change != 0
             || action.is_some_and(|it| {
-                it.held_change() != 0 || matches!(it, Action::Amend(_) | Action::FORGO)
+                it.held_change() != 0
+                    || matches!(it, Action::Amend(_) | Action::FORGO | Action::Replace { .. })
             })
     }
 

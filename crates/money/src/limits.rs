@@ -58,7 +58,7 @@ pub struct Used {
 impl ActionKind {
     /// A capture takes money that has counted since it was held.
     pub fn is_bound_by_limits(self) -> bool {
-        matches!(self, Self::Post | Self::Reserve)
+        matches!(self, Self::Post | Self::Reserve | Self::Raise | Self::Tip)
     }
 }
 

@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 
 use meridian_model::{
-    Action, Currency, Draw, HoldState, Kind, Leg, LegRemainder, Remainder, Step, Transfer, WalletId,
+    Action, Currency, Draw, HoldState, Kind, Leg, LegRemainder, Remainder, Step, Transfer,
+    TransferId, WalletId,
 };
 use meridian_time::Timestamp;
 
@@ -19,6 +20,8 @@ pub struct Original {
     pub expiry: Option<Timestamp>,
     drawn: BTreeMap<WalletId, i64>,
     has_ended: bool,
+    /// The owner of a hold for zero.
+    payer_of_zero: Option<WalletId>,
     /// What a hold still reserves of some wallets, as their groups have it, or `None` if one has lost the
     /// wallet itself. After a write-off that can be more or less than what has not been drawn.
     pub reserved: BTreeMap<WalletId, Option<i64>>,
@@ -30,7 +33,7 @@ pub fn draws(transfer: &Transfer) -> impl Iterator<Item = Draw> {
     drawing.into_iter().flat_map(move |(original, operation)| {
         let draw = move |(step, leg): (&Step, &Leg)| {
             let taken = match step.action {
-                Action::Release(amount) => amount,
+                Action::Release(_) | Action::Replace { .. } => step.action.released(),
                 _ => leg.change.wrapping_abs(),
             };
             let ends = leg.wallet == original.owner && transfer.ends_hold();
@@ -47,18 +50,30 @@ impl Original {
         let steps = transfer.operation.as_ref().map_or(&[][..], |it| &it.plan.steps);
         let (held, expiry) = match transfer.kind() {
             Some(Kind::Void { .. } | Kind::Amend { .. }) => return None,
-            Some(Kind::Hold { legs, expiry }) => {
+            Some(Kind::Hold { legs, expiry } | Kind::Replace { legs, expiry, .. }) => {
                 (&legs[..], Some(expiry.of_hold_placed_at(timestamp)))
             }
-            Some(Kind::Transfer { .. } | Kind::Capture { .. }) | None => (&[][..], None),
+            Some(Kind::Transfer { .. } | Kind::Capture { .. } | Kind::CaptureWithTip { .. })
+            | None => (&[][..], None),
         };
         let legs = transfer.legs.iter().enumerate().map(|(at, leg)| ResolvedLeg {
             wallet: leg.wallet,
-            change: held.get(at).map_or(leg.change, |held| held.change),
+            change: held
+                .binary_search_by_key(&leg.wallet, |it| it.wallet)
+                .map_or(leg.change, |at| held[at].change),
             currency: steps.get(at).map_or(currency, |step| step.currency),
         });
         let (drawn, reserved) = Default::default();
-        Some(Self { legs: legs.collect(), expiry, drawn, has_ended: false, reserved })
+        let payer_of_zero =
+            transfer.kind().filter(|it| it.is_hold_for_zero()).map(|_| transfer.identity.owner);
+        Some(Self {
+            legs: legs.collect(),
+            expiry,
+            drawn,
+            has_ended: false,
+            payer_of_zero,
+            reserved,
+        })
     }
 
     /// Counts one of the [`draws`] on it, or a wrapping sum of what several have taken.
@@ -92,18 +107,24 @@ impl Original {
     }
 
     /// `total` is as for [`Self::infer_end`].
-    pub fn remainder(&self, total: i64, at: Timestamp) -> Remainder {
+    pub fn remainder(
+        &self,
+        total: i64,
+        replaced_by: Option<TransferId>,
+        at: Timestamp,
+    ) -> Remainder {
         let Some(expiry) = self.expiry else {
             let of = |&ResolvedLeg { wallet, change, .. }| {
                 let left = self.undrawn(wallet);
                 LegRemainder { wallet, left, refunded: change.abs() - left }
             };
             let legs = self.legs.iter().filter(|leg| leg.change != 0).map(of).collect();
-            return Remainder { hold_state: None, captured: None, legs };
+            return Remainder { hold_state: None, replaced_by: None, captured: None, legs };
         };
         let paid = total.wrapping_sub(self.released());
         let has_paid = paid != 0 || self.drawn.keys().any(|&it| self.change_of(it) > 0);
         let state = match self.is_settled() {
+            true if replaced_by.is_some() => HoldState::Replaced,
             true if has_paid => HoldState::Captured,
             true => HoldState::Voided,
             false if at > expiry => HoldState::Expired,
@@ -116,7 +137,7 @@ impl Original {
         let has_sum = self.debits().is_sorted_by(|one, next| one.currency == next.currency)
             && self.debits().try_fold(0, |sum: i64, it| sum.checked_sub(it.change)).is_some();
         let (captured, legs) = (has_sum.then_some(paid), self.debits().map(of).collect());
-        Remainder { hold_state: Some(state), captured, legs }
+        Remainder { hold_state: Some(state), replaced_by, captured, legs }
     }
 
     pub fn leg_count(&self) -> usize {
@@ -137,6 +158,11 @@ impl Original {
 
     pub(crate) fn change_of(&self, wallet: WalletId) -> i64 {
         self.leg(wallet).map_or(0, |leg| leg.change)
+    }
+
+    /// Whether a capture may debit the wallet. Of a hold for zero, that takes a tip.
+    pub(crate) fn holds(&self, wallet: WalletId, with_tip: bool) -> bool {
+        self.change_of(wallet) < 0 || with_tip && self.payer_of_zero == Some(wallet)
     }
 
     /// How much of the wallet's leg has not been drawn. Captures may have paid it more than that leg.
@@ -162,7 +188,9 @@ impl Original {
 
     /// Captures that keep the rest settle a hold too, once they have taken all of it.
     pub(crate) fn is_settled(&self) -> bool {
-        self.has_ended || self.debits().all(|leg| self.undrawn(leg.wallet) == 0)
+        self.has_ended
+            || self.payer_of_zero.is_none()
+                && self.debits().all(|leg| self.undrawn(leg.wallet) == 0)
     }
 
     /// The debits of which something is left.

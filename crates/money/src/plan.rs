@@ -63,6 +63,13 @@ impl Planned {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    KeepsRest,
+    Final,
+    WithTip,
+}
+
 #[derive(Default)]
 struct Draft {
     steps: BTreeMap<WalletId, (i64, Step)>,
@@ -95,15 +102,31 @@ pub fn plan(
         }
         Kind::Hold { ref legs, expiry } => {
             draft.hold = Some((request.identity.id, expiry));
-            resolve(legs)?.into_iter().for_each(|leg| draft.reserve(leg));
+            let is_for_zero = operation.kind.is_hold_for_zero();
+            for leg in resolve(legs)? {
+                match is_for_zero {
+                    true if leg.wallet == owner.wallet => draft.add(leg, Action::Verify),
+                    true => draft.add(leg, Action::Expect),
+                    false => draft.reserve(leg),
+                }
+            }
         }
-        Kind::Capture { hold, .. } | Kind::Void { hold } => {
+        Kind::Capture { hold, .. }
+        | Kind::Void { hold }
+        | Kind::Replace { hold, .. }
+        | Kind::CaptureWithTip { hold, .. } => {
             let found = original.and_then(|it| Some((it, it.expiry?)));
             let (original, expiry) = found.ok_or(Invalid::UnknownHold)?;
-            let (legs, keeps_rest) = match operation.kind {
-                Kind::Capture { ref legs, .. } if legs.is_empty() => (rest_of(original)?, false),
-                Kind::Capture { ref legs, keeps_rest, .. } => (resolve(legs)?, keeps_rest),
-                _ => (vec![], false),
+            let (legs, ending) = match operation.kind {
+                Kind::Capture { ref legs, .. } if legs.is_empty() => {
+                    (rest_of(original)?, Ending::Final)
+                }
+                Kind::Capture { ref legs, keeps_rest: true, .. } => {
+                    (resolve(legs)?, Ending::KeepsRest)
+                }
+                Kind::Capture { ref legs, .. } => (resolve(legs)?, Ending::Final),
+                Kind::CaptureWithTip { ref legs, .. } => (resolve(legs)?, Ending::WithTip),
+                _ => (vec![], Ending::Final),
             };
             draft.hold = Some((hold.id, Expiry::At(expiry)));
             if original.is_settled() {
@@ -113,7 +136,12 @@ pub fn plan(
             {
                 draft.decline = Some((owner.wallet, Reason::Exceeded));
             }
-            draft.settle(&legs, keeps_rest, original)?;
+            draft.settle(&legs, ending, original)?;
+            if let Kind::Replace { ref legs, expiry, .. } = operation.kind {
+                resolve(legs)?
+                    .into_iter()
+                    .try_for_each(|leg| draft.replace(leg, expiry, original))?;
+            }
         }
         Kind::Amend { amendment, .. } => draft.add(owner, Action::Amend(amendment)),
     }
@@ -151,6 +179,20 @@ impl Draft {
         self.add(ResolvedLeg { change: 0, ..leg }, action);
     }
 
+    /// A leg of the new hold, once the old one has been [ended](Self::settle).
+    fn replace(&mut self, leg: ResolvedLeg, expiry: Expiry, old: &Original) -> Result<(), Invalid> {
+        let ResolvedLeg { wallet, change, currency } = leg;
+        if change < 0 {
+            let released = self.steps.get(&wallet).map_or(0, |it| it.1.action.released());
+            let action = Action::Replace { released, reserved: -change, expiry };
+            self.steps.insert(wallet, (0, Step { wallet, currency, action }));
+        } else if change > 0 && old.holds(wallet, false) {
+            return Err(Invalid::LegNotAllowed { wallet });
+        }
+        self.reserve(leg);
+        Ok(())
+    }
+
     fn draw(&mut self, leg: ResolvedLeg, original: &Original) {
         if leg.change.abs() > original.left(leg.wallet) {
             self.decline.get_or_insert((leg.wallet, Reason::Exceeded));
@@ -170,11 +212,15 @@ impl Draft {
     fn settle(
         &mut self,
         legs: &[ResolvedLeg],
-        keeps_rest: bool,
+        ending: Ending,
         hold: &Original,
     ) -> Result<(), Invalid> {
+        let (keeps_rest, with_tip) = (ending == Ending::KeepsRest, ending == Ending::WithTip);
         for &leg in legs {
-            match (hold.change_of(leg.wallet) < 0, leg.change) {
+            match (hold.holds(leg.wallet, with_tip), leg.change) {
+                (true, ..=0) if with_tip => {
+                    self.add(leg, Action::Release(hold.releasable(leg.wallet)))
+                }
                 (true, ..=0) => {
                     let released = if keeps_rest { 0 } else { hold.releasable(leg.wallet) };
                     self.add(leg, Action::Release(released.max(-leg.change)));

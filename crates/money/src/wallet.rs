@@ -16,6 +16,13 @@ pub enum ActionKind {
     Release,
     Amend,
     Close,
+    /// It replaces a hold with one that reserves no more.
+    Extend,
+    /// It replaces a hold with one that reserves more.
+    Raise,
+    /// It debits more than it releases.
+    Tip,
+    Verify,
 }
 
 impl ActionKind {
@@ -28,7 +35,11 @@ impl ActionKind {
             Action::Reserve(_) => Self::Reserve,
             Action::Expect => Self::Expect,
             Action::Release(_) if action.held_change() == change => Self::Capture,
+            Action::Release(_) if action.held_change() > change => Self::Tip,
             Action::Release(_) => Self::Release,
+            Action::Replace { .. } if action.held_change() > 0 => Self::Raise,
+            Action::Replace { .. } => Self::Extend,
+            Action::Verify => Self::Verify,
             Action::Amend(Amendment::Status(WalletStatus::Closed)) => Self::Close,
             Action::Amend(_) => Self::Amend,
         }
@@ -46,7 +57,24 @@ impl ActionKind {
 
     /// A capture may too, since its money may have been charged back, or the limit lowered.
     pub fn may_pass_limit(self) -> bool {
-        matches!(self, Self::PostPrivileged | Self::Capture | Self::Release)
+        matches!(self, Self::PostPrivileged | Self::Capture | Self::Release | Self::Extend)
+    }
+
+    /// It claims what it will hold, and posts nothing.
+    #[inline(always)]
+    pub fn reserves(self) -> bool {
+        matches!(self, Self::Reserve | Self::Extend | Self::Raise)
+    }
+
+    /// Only what it claims beyond its hold needs funds. It claims the rest too, since the hold may expire meanwhile.
+    #[inline]
+    pub fn exceeds_hold(self) -> bool {
+        matches!(self, Self::Raise | Self::Tip)
+    }
+
+    /// Whether a wallet may turn out to have more free than it seems. Even a raised hold may expire sooner.
+    pub fn may_free(self) -> bool {
+        matches!(self, Self::Release | Self::Extend | Self::Raise | Self::Tip)
     }
 }
 
@@ -57,7 +85,11 @@ pub fn forbids(wallet: WalletState, kind: ActionKind, change: i64) -> Option<Rea
         ActionKind::Capture | ActionKind::Release if change == 0 => return None,
         ActionKind::PostPrivileged | ActionKind::Amend | ActionKind::Close => 0,
         ActionKind::Post | ActionKind::Capture | ActionKind::Release => change.signum(),
-        ActionKind::Reserve => -1,
+        ActionKind::Reserve
+        | ActionKind::Extend
+        | ActionKind::Raise
+        | ActionKind::Tip
+        | ActionKind::Verify => -1,
         ActionKind::Expect => 1,
     };
     let is_empty = (wallet.posted, wallet.held) == (0, 0);

@@ -97,6 +97,8 @@ func operation(command string, own meridian.ID, first string, rest []string) mer
 		"refund":  meridian.Transfer{ID: own, Legs: legs, Refunds: &original},
 		"void":    meridian.Void{ID: own, Hold: original},
 		"capture": meridian.Capture{ID: own, Hold: original, Legs: legs},
+		"tip":     meridian.Capture{ID: own, Hold: original, Legs: legs, AllowTip: true},
+		"replace": meridian.Hold{ID: own, Legs: legs, ExpiresAfter: time.Minute, Replaces: &original},
 	}[command]
 }
 
@@ -124,7 +126,7 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 			transfer.Legs = append(transfer.Legs, meridian.Leg{Wallet: unsigned(wallet), Change: signed(change)})
 		}
 		return [][]any{resultLine(client.Transfer(ctx, transfer))}, nil
-	case "hold", "capture", "void", "refund", "until", "freeze", "limit", "cap", "window":
+	case "hold", "capture", "void", "refund", "until", "freeze", "limit", "cap", "window", "replace", "tip":
 		return [][]any{applied(ctx, client, operation(command, id(args[0]), args[1], args[2:]))}, nil
 	case "bulk":
 		var operations []meridian.Operation
@@ -226,6 +228,9 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 			return nil, err
 		}
 		lines = append(lines, []any{cmp.Or(left.HoldState, "none"), *cmp.Or(left.Captured, new(int64))})
+		if left.ReplacedBy != nil {
+			lines = append(lines, []any{*left.ReplacedBy})
+		}
 		for _, leg := range left.Legs {
 			lines = append(lines, []any{leg.Wallet, leg.Left, leg.Refunded})
 		}

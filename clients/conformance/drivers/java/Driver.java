@@ -94,6 +94,10 @@ public final class Driver {
           Operation.of(Transfer.of(id, legs.toList()))
               .withValidUntil(Instant.EPOCH.plusNanos(parseLong(first)));
       case "refund" -> Operation.refund(id, identity(first), legs.toList());
+      case "replace" ->
+          Operation.hold(Transfer.of(id, legs.toList()), Duration.ofMinutes(1))
+              .replacing(identity(first));
+      case "tip" -> Operation.captureWithTip(id, identity(first), legs.toList());
       case "void" -> Operation.voidHold(id, identity(first));
       default -> Operation.capture(id, identity(first), legs.toList(), false);
     };
@@ -167,7 +171,17 @@ public final class Driver {
                 .map(it -> new Leg(parseUnsignedLong(it[0]), parseLong(it[1])));
         lines.add(resultLine(client.transfer(Transfer.of(id(words.get(1)), legs.toList()))));
       }
-      case "hold", "capture", "void", "refund", "until", "freeze", "limit", "cap", "window" -> {
+      case "hold",
+          "capture",
+          "void",
+          "refund",
+          "until",
+          "freeze",
+          "limit",
+          "cap",
+          "window",
+          "replace",
+          "tip" -> {
         var rest = words.subList(3, words.size());
         lines.add(applied(client, operation(words.get(0), id(words.get(1)), words.get(2), rest)));
       }
@@ -270,6 +284,7 @@ public final class Driver {
         var found = client.remainder(parseUnsignedLong(words.get(1)), id(words.get(2))).join();
         for (var left : found.stream().toList()) {
           lines.add(left.holdState().orElse("none") + " " + left.captured().orElse(0L));
+          left.replacedBy().ifPresent(it -> lines.add(number(it).toString()));
           left.legs().forEach(it -> lines.add(it.wallet() + " " + it.left() + " " + it.refunded()));
         }
       }

@@ -46,7 +46,10 @@ function operationOf(command: string, id: bigint, first: string, rest: string[])
   const [owner = 0n, number = 0n] = first.split(":").map(BigInt);
   const hold = { owner, id: number };
   if (command === "refund") return { id, legs, refunds: hold };
-  return command === "void" ? { kind: "void", id, hold } : { kind: "capture", id, hold, legs };
+  if (command === "replace")
+    return { kind: "hold", id, legs, expiresAfterNanos: 60n * 10n ** 9n, replaces: hold };
+  if (command === "void") return { kind: "void", id, hold };
+  return { kind: "capture", id, hold, legs, allowTip: command === "tip" };
 }
 
 function applied(operation: meridian.Operation): Promise<Line> {
@@ -159,7 +162,8 @@ async function run([command = "", ...words]: string[]): Promise<Line[]> {
     case "left": {
       const left = await client.remainder(number(0), number(1));
       const legs = left?.legs.map((it) => [it.wallet, it.left, it.refunded]) ?? [];
-      return left ? [[left.holdState ?? "none", left.captured ?? 0], ...legs] : [];
+      const successor = left?.replacedBy ? [[left.replacedBy]] : [];
+      return left ? [[left.holdState ?? "none", left.captured ?? 0], ...successor, ...legs] : [];
     }
     case "journal":
       return listed(client.journal({ after: words[0] }), (it) => [

@@ -104,10 +104,13 @@ def encode(it: Operation) -> pb.Operation:
                 wire.hold.expires_after_nanos = _nanos(it.expires)
             else:
                 wire.hold.expires_at = _wire.encode_time(it.expires)
-            wire.owner = default_owner(it.legs) if it.owner is None else it.owner
+            if it.replaces:
+                wire.hold.replaces.CopyFrom(_identity(it.replaces))
+            default = it.replaces[0] if it.replaces else default_owner(it.legs)
+            wire.owner = default if it.owner is None else it.owner
         case Capture():
             wire.owner = it.hold[0] if it.owner is None else it.owner
-            wire.capture.keep_rest = it.keep_rest
+            wire.capture.keep_rest, wire.capture.allow_tip = it.keep_rest, it.allow_tip
             wire.capture.hold.CopyFrom(_identity(it.hold))
             wire.capture.legs.extend(_legs(it))
         case Void():
@@ -163,9 +166,12 @@ def _decode_request(wire: pb.Operation) -> Operation:
     match wire.WhichOneof("kind"):
         case "hold":
             expires = wire.hold.expires_at or _ExactLength(wire.hold.expires_after_nanos)
+            if wire.hold.HasField("replaces"):
+                common["replaces"] = _wire.decode_identity(wire.hold.replaces)
             return Hold(expires=expires, owner=wire.owner, **legs, **common)
         case "capture":
             hold, keep_rest = _wire.decode_identity(wire.capture.hold), wire.capture.keep_rest
+            common["allow_tip"] = wire.capture.allow_tip
             return Capture(hold=hold, keep_rest=keep_rest, owner=wire.owner, **legs, **common)
         case "void":
             return Void(hold=_wire.decode_identity(wire.void.hold), owner=wire.owner, **common)
@@ -192,7 +198,7 @@ def decode_details(wire: pb.RecordedOperation) -> Details | None:
     if not wire.steps:
         return None
     step = pb.RecordedOperation.Step
-    signs = {step.ACTION_RESERVE: 1, step.ACTION_RELEASE: -1}
+    signs = {step.ACTION_RESERVE: 1, step.ACTION_REPLACE: 1, step.ACTION_RELEASE: -1}
     held = {it.wallet: signs[it.action] * it.amount for it in wire.steps if it.action in signs}
     currencies = {it.wallet: it.currency for it in wire.steps}
     return Details(_decode_request(wire.request), currencies, held)

@@ -75,6 +75,8 @@ class Hold:
     valid_until: int | datetime | None = None
     keys: Sequence[str] = ()
     metadata: Mapping[str, str] | None = None
+    replaces: Identity | None = None
+    """An open hold that ends as this one is placed. That one's owner is then the default."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -93,6 +95,8 @@ class Capture:
     """One of the legs' wallets. By default the hold's owner."""
     keys: Sequence[str] = ()
     metadata: Mapping[str, str] | None = None
+    allow_tip: bool = False
+    """The debits may exceed what is left, if the funds allow."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -301,12 +305,14 @@ class Remainder:
     """What has become of a hold, transfer or capture. No amount is negative."""
 
     hold_state: str | None
-    """Of a hold: "open", "captured", "voided" or "expired"."""
+    """Of a hold: "open", "captured", "voided", "expired" or "replaced"."""
     captured: int | None
     """What a hold's captures have paid, if it has one currency."""
     left: Mapping[int, int]
     """How much of each wallet's leg can still be captured or refunded."""
     refunded: Mapping[int, int]
+    replaced_by: int | None = None
+    """The id of the hold that has replaced it, which has the same owner."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -93,7 +93,9 @@ def decode_remainder(wire: operations.Remainder) -> Remainder:
     state = _HOLD_STATES.get(wire.hold_state, str(wire.hold_state)) if wire.hold_state else None
     captured = wire.captured if wire.HasField("captured") else None
     left = {leg.wallet: leg.left for leg in wire.legs}
-    return Remainder(state, captured, left, {leg.wallet: leg.refunded for leg in wire.legs})
+    refunded = {leg.wallet: leg.refunded for leg in wire.legs}
+    replaced_by = decode_id(wire.replaced_by) if wire.HasField("replaced_by") else None
+    return Remainder(state, captured, left, refunded, replaced_by)
 
 
 def decode_reason(number: int) -> str:

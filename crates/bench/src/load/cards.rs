@@ -17,9 +17,9 @@ const RACE_US: u64 = 30_000;
 #[derive(Default)]
 pub(super) struct Cards(BTreeMap<(u64, TransferId), Operation>);
 
-/// Part of a payment, between its first two wallets.
-fn part_of(legs: &[Leg], sign: i64, random: &mut SmallRng) -> Few<Leg> {
-    let amount = sign * random.random_range(1..=legs[1].change);
+/// Part of a payment, between its first two wallets, times `factor`.
+fn part_of(legs: &[Leg], factor: i64, random: &mut SmallRng) -> Few<Leg> {
+    let amount = factor * random.random_range(1..=legs[1].change);
     Few::from_iter([Leg { change: -amount, ..legs[0] }, Leg { change: amount, ..legs[1] }])
 }
 
@@ -84,7 +84,13 @@ impl Cards {
         let (original, rivals) = (first.identity, random.random_range(0..4));
         for id in (1..=rivals).map(|rival| id.wrapping_add(rival)) {
             let capture = Kind::Capture { hold: original, keeps_rest: random.random() };
-            let (kind, legs) = match (first.kind, random.random_range(0..4)) {
+            let (kind, legs) = match (first.kind, random.random_range(0..6)) {
+                (Kind::Hold(_), 4) => {
+                    (Kind::CaptureWithTip { hold: original }, part_of(&first.legs, 2, random))
+                }
+                (Kind::Hold(expiry), 5) => {
+                    (Kind::Replace { hold: original, expiry }, part_of(&first.legs, 2, random))
+                }
                 (Kind::Hold(_), 0) => (Kind::Void { hold: original }, Few::default()),
                 (Kind::Hold(_), 1) => (capture, Few::default()),
                 (Kind::Hold(_), _) => (capture, part_of(&first.legs, 1, random)),

@@ -48,8 +48,12 @@ fn share_out(
         let is_posted = own.flat_map(|it| &it.missing).all(|leg| leg.wallet != wallet);
         if let Some((_, expiry)) = plan.hold.filter(|_| is_posted) {
             let hold = transfer.original().unwrap_or(transfer.identity);
-            *changes.entry((hold, expiry.of_hold_placed_at(at))).or_default() -=
-                plan.action_on(wallet).held_change();
+            let by = Position { timestamp: at, identity: transfer.identity };
+            for OpenHold { hold, amount, expiry } in
+                plan.action_on(wallet).hold_changes((hold, expiry), by)
+            {
+                *changes.entry((hold, expiry)).or_default() -= amount;
+            }
         }
     }
     for ((hold, expiry), amount) in changes.into_iter().filter(|it| it.1 != 0 && it.0.1 >= at) {

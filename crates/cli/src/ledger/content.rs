@@ -49,11 +49,15 @@ struct Details {
     expires_at: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     expires_after: Option<String>,
-    /// These two are `OWNER:ID`, as the commands take them.
+    /// These three are `OWNER:ID`, as the commands take them.
     #[serde(skip_serializing_if = "Option::is_none")]
     hold: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     refunds: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    replaces: Option<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    allow_tip: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     privileged: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -106,6 +110,7 @@ impl Details {
         let held = |step: &Step| match step.action {
             Action::Reserve(amount) => Some((step.wallet, amount)),
             Action::Release(amount @ 1..) => Some((step.wallet, -amount)),
+            Action::Replace { .. } => Some((step.wallet, step.action.held_change())),
             _ => None,
         };
         let of = |operation| Self {
@@ -120,7 +125,7 @@ impl Details {
             Kind::Transfer { is_privileged: privileged, .. } => {
                 Self { refunds: original, privileged, ..of("transfer") }
             }
-            Kind::Hold { ref legs, expiry } => {
+            Kind::Hold { ref legs, expiry } | Kind::Replace { ref legs, expiry, .. } => {
                 let shown = legs.iter().filter(|it| is_shown(it.wallet));
                 let hold_legs = shown.map(|it| (it.wallet, it.change)).collect();
                 let (expires_at, expires_after) = match expiry {
@@ -129,9 +134,12 @@ impl Details {
                         (None, Some(humantime::format_duration(span.to_duration()).to_string()))
                     }
                 };
-                Self { hold_legs, expires_at, expires_after, ..of("hold") }
+                Self { hold_legs, expires_at, expires_after, replaces: original, ..of("hold") }
             }
             Kind::Capture { .. } => Self { hold: original, ..of("capture") },
+            Kind::CaptureWithTip { .. } => {
+                Self { hold: original, allow_tip: true, ..of("capture") }
+            }
             Kind::Void { .. } => Self { hold: original, ..of("void") },
             Kind::Amend { amendment: Amendment::OverdraftLimit(limit), .. } => {
                 Self { overdraft: Some(limit), ..of("terms") }
@@ -183,6 +191,8 @@ impl Details {
         let facts = [
             ("of hold", self.hold.as_deref()),
             ("refunds", self.refunds.as_deref()),
+            ("replaces", self.replaces.as_deref()),
+            ("tip", self.allow_tip.then_some("allowed")),
             ("expires at", self.expires_at.as_deref()),
             ("expires after", self.expires_after.as_deref()),
             ("overdraft", overdraft.as_deref()),

@@ -47,6 +47,8 @@ pub struct Left {
     #[serde(skip_serializing_if = "Option::is_none")]
     hold_state: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    replaced_by: Option<Id>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     captured: Option<i64>,
     left: Vec<(WalletId, i64)>,
     /// A hold has none.
@@ -55,10 +57,11 @@ pub struct Left {
 }
 
 impl From<Remainder> for Left {
-    fn from(Remainder { hold_state, captured, legs }: Remainder) -> Self {
+    fn from(Remainder { hold_state, replaced_by, captured, legs }: Remainder) -> Self {
         let refunded = || legs.iter().map(|it| (it.wallet, it.refunded)).collect();
         Self {
             hold_state: hold_state.map(HoldState::name),
+            replaced_by: replaced_by.map(Id),
             captured,
             left: legs.iter().map(|it| (it.wallet, it.left)).collect(),
             refunded: hold_state.is_none().then(refunded),
@@ -70,6 +73,7 @@ impl From<Remainder> for Left {
 impl fmt::Display for Left {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.hold_state.iter().try_for_each(|state| write!(f, "\nthe hold is {state}"))?;
+        self.replaced_by.iter().try_for_each(|id| write!(f, " by {id}"))?;
         self.captured
             .iter()
             .filter(|&&it| it > 0)

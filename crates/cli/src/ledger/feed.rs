@@ -65,7 +65,7 @@ impl EventKind {
         Some(match &event.kind {
             Kind::Decided { outcome, .. } if outcome.verdict != Verdict::Confirmed => Self::Decline,
             Kind::Decided { transfer, .. } => match transfer.kind() {
-                Some(OperationKind::Hold { .. }) => Self::Hold,
+                Some(OperationKind::Hold { .. } | OperationKind::Replace { .. }) => Self::Hold,
                 Some(OperationKind::Void { .. }) => Self::Void,
                 Some(OperationKind::Amend { .. }) => Self::Terms,
                 _ => Self::Commit,

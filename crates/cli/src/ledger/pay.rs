@@ -82,7 +82,7 @@ impl Transfer {
 #[derive(clap::Args)]
 #[command(after_help = "Example: meridian hold --id 7 --owner 2 --expires 7d 1:-50 2:50
 
-A token that may debit the hold's owner can capture or void it.")]
+A token that may debit the hold's owner can capture or void it. For a hold of zero, name the payer with --owner.")]
 pub struct Hold {
     /// The transfer that a whole capture will post.
     #[arg(required = true, value_name = LEG, value_parser = parse_leg)]
@@ -90,6 +90,9 @@ pub struct Hold {
     /// Free the money this long after the hold's timestamp, such as 7d, or at this time.
     #[arg(long, value_name = "WHEN", value_parser = parse_expiry)]
     expires: Expiry,
+    /// End this hold in the same instant, which raises, lowers or extends it. Only what is added needs funds.
+    #[arg(long, value_name = "OWNER:ID", value_parser = parse_identity)]
+    replaces: Option<Identity>,
     #[command(flatten)]
     currency: DefaultCurrency,
     #[command(flatten)]
@@ -100,8 +103,13 @@ pub struct Hold {
 
 impl Hold {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { legs, expires: expiry, currency, write, session } = self;
-        write.send(&session, Kind::Hold { legs: currency.give_to(legs), expiry }).await
+        let Self { legs, expires: expiry, replaces, currency, write, session } = self;
+        let legs = currency.give_to(legs);
+        let kind = match replaces {
+            Some(hold) => Kind::Replace { hold, legs, expiry },
+            None => Kind::Hold { legs, expiry },
+        };
+        write.send(&session, kind).await
     }
 }
 
@@ -117,6 +125,9 @@ pub struct Capture {
     /// Leave the rest held, for a later capture. Otherwise it is freed.
     #[arg(long)]
     keep: bool,
+    /// Let the debits exceed what is left, if the funds allow.
+    #[arg(long, conflicts_with = "keep", requires = "legs")]
+    allow_tip: bool,
     #[command(flatten)]
     currency: DefaultCurrency,
     #[command(flatten)]
@@ -127,8 +138,13 @@ pub struct Capture {
 
 impl Capture {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { legs, hold, keep: keeps_rest, currency, write, session } = self;
-        write.send(&session, Kind::Capture { hold, legs: currency.give_to(legs), keeps_rest }).await
+        let Self { legs, hold, keep: keeps_rest, allow_tip, currency, write, session } = self;
+        let legs = currency.give_to(legs);
+        let kind = match allow_tip {
+            true => Kind::CaptureWithTip { hold, legs },
+            false => Kind::Capture { hold, legs, keeps_rest },
+        };
+        write.send(&session, kind).await
     }
 }
 

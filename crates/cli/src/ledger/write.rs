@@ -46,8 +46,8 @@ impl Write {
             // The folder of secrets has no privileged payer's token.
             Kind::Transfer { is_privileged: true, .. } => ("transfer", Role::Operator),
             Kind::Transfer { .. } => ("transfer", Role::Payer),
-            Kind::Hold { .. } => ("hold", Role::Payer),
-            Kind::Capture { .. } => ("capture", Role::Payer),
+            Kind::Hold { .. } | Kind::Replace { .. } => ("hold", Role::Payer),
+            Kind::Capture { .. } | Kind::CaptureWithTip { .. } => ("capture", Role::Payer),
             Kind::Void { .. } => ("void", Role::Payer),
             Kind::Amend { .. } => ("change", Role::Registrar),
         };
@@ -56,7 +56,7 @@ impl Write {
             Some(moment) => Some(session.explain(moment.resolve(&client).await)?),
             None => None,
         };
-        let expiry = if let Kind::Hold { expiry, .. } = kind { Some(expiry) } else { None };
+        let expiry = kind.expiry();
         let id = self.id.unwrap_or_else(|| Id(meridian_client::new_id()));
         let transfer = Transfer::of_kind(id.0, self.owner, kind, deadline, self.reference.into());
         let transfer = session.explain(transfer.map_err(Error::from))?;
@@ -85,7 +85,9 @@ pub fn why_declined(wallet: WalletId, reason: Option<Reason>) -> String {
         Some(Reason::Funds) => format!("wallet {wallet} lacked the funds"),
         Some(Reason::Deadline) => "its deadline had passed".into(),
         Some(Reason::Expired) => "the hold had expired".into(),
-        Some(Reason::Settled) => "the hold had been voided, or captured for the last time".into(),
+        Some(Reason::Settled) => {
+            "the hold had been voided, replaced, or captured for the last time".into()
+        }
         Some(Reason::Exceeded) => {
             format!("less than that was left of the hold or transfer on wallet {wallet}")
         }

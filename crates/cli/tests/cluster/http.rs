@@ -353,3 +353,25 @@ fn limits_are_set_read_and_named_in_declines() {
     assert_eq!(amend("4", "remove_limit", json!("max-balance")), 200);
     assert_eq!(caller.get("/v1/wallets?wallets=1")["wallets"][0]["max_balance"], Value::Null);
 }
+
+#[test]
+fn a_hold_is_raised_and_captured_with_a_tip() {
+    let cluster = Cluster::start();
+    cluster.open(2, 100);
+    cluster.run("hold --id 1 --expires 1h 1:-10 2:10").succeeds();
+    let [caller, ..] = Caller::all(&cluster);
+    let send = |body: Value| caller.text("/v1/operations", Some(&body.to_string()), &[]).0;
+    let [first, second] = ["1", "2"].map(|id| json!({ "owner": "1", "id": id }));
+    let hold =
+        json!({ "legs": legs(1, 2, 20), "expires_after_nanos": "60000000000", "replaces": first });
+    assert_eq!(send(json!({ "id": "2", "hold": hold })), 200);
+    for (keep_rest, code) in [(true, 400), (false, 200)] {
+        let capture = json!({ "hold": second, "legs": legs(1, 2, 25), "allow_tip": true, "keep_rest": keep_rest });
+        assert_eq!(send(json!({ "id": "3", "capture": capture })), code);
+    }
+    assert_eq!(
+        caller.get("/v1/wallets/1/operations/1?with_remainder=true")["remainder"]["replaced_by"],
+        "2"
+    );
+    assert_eq!(cluster.balances(&[1, 2]), [75, 125]);
+}

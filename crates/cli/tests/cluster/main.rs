@@ -62,6 +62,7 @@ mod rebuilding;
 mod references;
 mod released;
 mod repairs;
+mod replacing;
 mod resizing;
 mod restores;
 mod retries;

@@ -92,14 +92,25 @@ impl<B: Book> Leader<'_, B> {
         if self.keeps(hold) {
             return None;
         }
-        let changes = plan
-            .steps
-            .iter()
-            .filter(|it| matches!(it.action, Action::Reserve(_) | Action::Release(_)));
-        let amounts = changes.map(|step| (step.wallet, step.action.held_change()));
+        let amounts = plan.steps.iter().filter_map(|step| match step.action {
+            Action::Reserve(_) | Action::Release(_) => {
+                Some((step.wallet, step.action.held_change()))
+            }
+            Action::Replace { released, .. } => Some((step.wallet, -released)),
+            _ => None,
+        });
         let is_ours = |wallet| self.ledger.sharding.group_of(wallet) == self.group();
         let amounts = Amounts::from_iter(amounts.filter(|it| is_ours(it.0)));
         (!amounts.is_empty()).then_some((hold, HoldChange { by, identity, amounts }))
+    }
+
+    /// A draw on the hold that it places may come before its result, and must not be told that nothing is reserved.
+    fn note_replacement(&mut self, (by, identity): (Draw, Identity), plan: &Plan) {
+        let steps = plan.steps.iter().filter(|it| matches!(it.action, Action::Replace { .. }));
+        let amounts = Amounts::from_iter(steps.map(|it| (it.wallet, it.action.reserved())));
+        if !amounts.is_empty() {
+            self.leadership.undecided(identity).push(HoldChange { by, identity, amounts });
+        }
     }
 
     /// For a Prepare of an earlier tenure.
@@ -111,6 +122,7 @@ impl<B: Book> Leader<'_, B> {
     ) {
         if let Some((hold, change)) = self.hold_change(by, original, plan) {
             self.leadership.undecided(hold).push(change);
+            self.note_replacement(by, plan);
         }
     }
 
@@ -151,6 +163,7 @@ impl<B: Book> Leader<'_, B> {
         }
         if report.is_empty() || !self.lane.turn.keeps(Safeguard::Aftermath) {
             undecided.push(change);
+            self.note_replacement(by, plan);
             return true;
         }
         if others().next().is_none() {

@@ -37,13 +37,13 @@ impl Posting {
     }
 
     pub fn with(self, action: Action) -> Self {
-        let change = if let Action::Reserve(amount) = action { -amount } else { self.change };
+        let change = self.change - action.reserved();
         Self { slot: self.slot, change, kind: ActionKind::of(action, self.change) }
     }
 
     #[inline(always)]
     pub fn posted(self) -> i64 {
-        if self.kind == ActionKind::Reserve { 0 } else { self.change }
+        if self.kind.reserves() { 0 } else { self.change }
     }
 }
 

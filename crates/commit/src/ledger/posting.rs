@@ -2,8 +2,8 @@
 
 use meridian_model::packing::Unpacker;
 use meridian_model::{
-    Action, Draw, DrawNote, GroupId, Identity, Leg, Position, Sharding, Step, Transfer, WalletId,
-    WalletState, prefetch_together,
+    Action, Draw, DrawNote, GroupId, Identity, Kind, Leg, OpenHold, Position, Sharding, Step,
+    Transfer, WalletId, WalletState, prefetch_together,
 };
 use meridian_money::{ActionKind, fits_any_terms};
 use meridian_protocol::ports::{
@@ -39,20 +39,26 @@ pub(super) fn tallies_of(
     }
     let mut add = |tally: Tally, amount| tallies.push((tally.key(), amount));
     for Step { wallet, action, .. } in plan.steps {
-        let held = action.held_change();
         if let Action::Amend(amendment) = action
             && let Some(slot) = book.find(wallet)
         {
             add(Tally::Amended { slot, at, amendment }, 1);
-        } else if let Some((id, expiry)) = plan.hold.filter(|_| held != 0)
+        } else if let Some((id, expiry)) =
+            plan.hold.filter(|_| action.released() != 0 || action.reserved() != 0)
             && let Some(slot) = book.find(wallet)
         {
-            let (hold, expiry) =
-                (original.unwrap_or(Identity { id, ..identity }), expiry.of_hold_placed_at(at));
-            add(Tally::Held { slot, at }, held);
-            add(Tally::Hold { slot, expiry, hold, at }, held);
-            add(Tally::Expiring { expiry, slot }, held);
+            let hold = original.unwrap_or(Identity { id, ..identity });
+            for OpenHold { hold, amount, expiry } in action.hold_changes((hold, expiry), position) {
+                add(Tally::Held { slot, at }, amount);
+                add(Tally::Hold { slot, expiry, hold, at }, amount);
+                add(Tally::Expiring { expiry, slot }, amount);
+            }
         }
+    }
+    if let Some(&Kind::Replace { hold, .. }) = transfer.as_ref().and_then(Transfer::kind)
+        && book.find(hold.owner).is_some()
+    {
+        add(Tally::Replaced { hold, by: identity.id }, 1);
     }
     if let Some((transfer, original)) = transfer.zip(original)
         && let Some(slot) = book.find(original.owner)

@@ -4,7 +4,7 @@
 //! The book may have later ones too. Draws take turns, so it has all up to some timestamp, and none above.
 
 use meridian_model::{Identity, Position, RecentRemainder};
-use meridian_protocol::ports::{Account, Book, Slot, TallyRange, Unreadable};
+use meridian_protocol::ports::{Account, Book, Slot, Tally, TallyRange, Unreadable};
 use meridian_time::Timestamp;
 
 use super::Ledger;
@@ -24,7 +24,18 @@ impl<B: Book> Ledger<B> {
         for draw in self.state.agreement.lost_draws_on(placed) {
             drawn = drawn.wrapping_add(draw.taken());
         }
+        let mut replaced_by = None;
+        if original.expiry.is_some()
+            && !original.is_untouched()
+            && let Some((key, _)) = self.book.tallies(&TallyRange::replacement_of(placed), 1)?.pop()
+            && let Some(Tally::Replaced { by, .. }) = Tally::of(key)
+        {
+            replaced_by = Some(by);
+        }
         let newest = if original.is_untouched() { at } else { self.book.ceiling(slot).max(at) };
-        Ok(Some(Box::new(RecentRemainder { remainder: original.remainder(drawn, at), newest })))
+        Ok(Some(Box::new(RecentRemainder {
+            remainder: original.remainder(drawn, replaced_by, at),
+            newest,
+        })))
     }
 }

@@ -230,6 +230,7 @@ impl<B: Book> Ledger<B> {
                 ) => self.book.find(leg.wallet) == Some(slot),
                 Some(
                     Tally::Ended { .. }
+                    | Tally::Replaced { .. }
                     | Tally::Amended { .. }
                     | Tally::Noted { .. }
                     | Tally::NotedBy { .. },

@@ -32,9 +32,11 @@ pub(super) struct Line<'a> {
     ts: Option<Timestamp>,
     balances: Option<Vec<i64>>,
     total: Option<i128>,
-    /// These two are an owner and an id.
+    /// These three are an owner and an id.
     hold: Option<(WalletId, &'a RawValue)>,
     refunds: Option<(WalletId, &'a RawValue)>,
+    replaces: Option<(WalletId, &'a RawValue)>,
+    allow_tip: Option<bool>,
     privileged: Option<bool>,
     keep: Option<bool>,
     expires_at: Option<Timestamp>,
@@ -144,13 +146,21 @@ impl Line<'_> {
                 refunds: self.refunds.map(identity_of).transpose()?,
                 is_privileged: self.privileged == Some(true),
             },
-            "hold" => Kind::Hold(match self.expires_at {
-                Some(timestamp) => Expiry::At(timestamp),
-                None => Expiry::After(Span::from_micros(need(
-                    self.expires_after_us,
-                    "expires_after_us",
-                )?)),
-            }),
+            "hold" => {
+                let expiry = match self.expires_at {
+                    Some(timestamp) => Expiry::At(timestamp),
+                    None => Expiry::After(Span::from_micros(need(
+                        self.expires_after_us,
+                        "expires_after_us",
+                    )?)),
+                };
+                let replaced = self.replaces.map(identity_of).transpose()?;
+                replaced.map_or(Kind::Hold(expiry), |hold| Kind::Replace { hold, expiry })
+            }
+            "capture" if self.allow_tip == Some(true) => match self.keep {
+                Some(true) => return Err("a capture that allows a tip cannot keep the rest".into()),
+                _ => Kind::CaptureWithTip { hold: hold()? },
+            },
             "capture" => Kind::Capture { hold: hold()?, keeps_rest: self.keep == Some(true) },
             "void" => Kind::Void { hold: hold()? },
             "terms" => {
@@ -168,7 +178,10 @@ impl Line<'_> {
     fn write(&self, kind: Kind) -> Result<Op, String> {
         let id = self.id()?;
         let legs: &[_] = match kind {
-            Kind::Transfer { .. } | Kind::Hold(_) => need(self.legs.as_deref(), "legs")?,
+            Kind::Transfer { .. }
+            | Kind::Hold(_)
+            | Kind::Replace { .. }
+            | Kind::CaptureWithTip { .. } => need(self.legs.as_deref(), "legs")?,
             Kind::Capture { .. } => self.legs.as_deref().unwrap_or_default(),
             Kind::Void { .. } | Kind::Amend { .. } => &[],
         };
@@ -268,8 +281,8 @@ fn write_legs(legs: &[Leg], out: &mut String) {
 fn write_operation(Operation { identity, kind, legs, deadline }: &Operation, out: &mut String) {
     let (op, original) = match kind {
         Kind::Transfer { .. } => ("transfer", ",\"refunds\":["),
-        Kind::Hold(_) => ("hold", ""),
-        Kind::Capture { .. } => ("capture", ",\"hold\":["),
+        Kind::Hold(_) | Kind::Replace { .. } => ("hold", ",\"replaces\":["),
+        Kind::Capture { .. } | Kind::CaptureWithTip { .. } => ("capture", ",\"hold\":["),
         Kind::Void { .. } => ("void", ",\"hold\":["),
         Kind::Amend { .. } => ("terms", ""),
     };
@@ -287,8 +300,13 @@ fn write_operation(Operation { identity, kind, legs, deadline }: &Operation, out
     match *kind {
         Kind::Transfer { is_privileged: true, .. } => out.push_str(",\"privileged\":true"),
         Kind::Capture { keeps_rest: true, .. } => out.push_str(",\"keep\":true"),
-        Kind::Hold(Expiry::At(at)) => number(out, ",\"expires_at\":", at.as_nanos()),
-        Kind::Hold(Expiry::After(span)) => number(out, ",\"expires_after_us\":", span.as_micros()),
+        Kind::CaptureWithTip { .. } => out.push_str(",\"allow_tip\":true"),
+        Kind::Hold(Expiry::At(at)) | Kind::Replace { expiry: Expiry::At(at), .. } => {
+            number(out, ",\"expires_at\":", at.as_nanos())
+        }
+        Kind::Hold(Expiry::After(span)) | Kind::Replace { expiry: Expiry::After(span), .. } => {
+            number(out, ",\"expires_after_us\":", span.as_micros())
+        }
         Kind::Amend { wallet, amendment } => {
             number(out, ",\"wallet\":", wallet);
             match amendment {

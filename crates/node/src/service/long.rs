@@ -335,6 +335,11 @@ impl LongRead {
         stream_parts(host, (place, reader), timing, empty, |out| read(self, out))
     }
 
+    /// How many long reads its role has on this node.
+    pub fn rivals(&self) -> usize {
+        self.reader.as_ref().map_or(1, |it| it.count_of_role().max(1))
+    }
+
     pub async fn ask(&self, request: Request) -> Reply {
         self.progress.watch(ask_patiently(&self.lanes, self.caller.as_ref(), request)).await
     }

@@ -18,9 +18,15 @@ pub struct Reader {
     stalled_since: Mutex<Option<Instant>>,
     displaced: Notify,
     displaced_for: OnceLock<Limit>,
+    census: Arc<()>,
 }
 
 impl Reader {
+    /// How many long reads its role has on this node, itself included.
+    pub fn count_of_role(&self) -> usize {
+        Arc::strong_count(&self.census) - 1
+    }
+
     /// Waits for the caller to take a part, unless it takes too long over that.
     pub async fn wait_for<T>(&self, taken: impl Future<Output = T>) -> Result<T, Limit> {
         *self.stalled_since.lock() = Some(Instant::now());
@@ -37,12 +43,16 @@ impl Reader {
 }
 
 #[derive(Default)]
-pub struct Readers(Mutex<Vec<Weak<Reader>>>);
+pub struct Readers {
+    kept: Mutex<Vec<Weak<Reader>>>,
+    /// Each reader shares it.
+    census: Arc<()>,
+}
 
 impl Readers {
     pub fn admit(&self, caller: &Caller) -> Result<Arc<Reader>, Limit> {
         let (place, token) = (caller.place.clone(), caller.permit.id);
-        let mut kept = self.0.lock();
+        let mut kept = self.kept.lock();
         let mut readers: Vec<_> = kept.iter().filter_map(Weak::upgrade).collect();
         let is_own = |reader: &Reader| Arc::ptr_eq(&reader.place, &place);
         let own = readers.iter().filter(|it| is_own(it)).count();
@@ -62,7 +72,14 @@ impl Readers {
             leaver.displaced.notify_one();
         }
         let (stalled_since, displaced, displaced_for) = Default::default();
-        let reader = Arc::new(Reader { place, token, stalled_since, displaced, displaced_for });
+        let reader = Arc::new(Reader {
+            place,
+            token,
+            stalled_since,
+            displaced,
+            displaced_for,
+            census: self.census.clone(),
+        });
         *kept = readers.iter().chain([&reader]).map(Arc::downgrade).collect();
         Ok(reader)
     }

@@ -2,7 +2,7 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Lines, Period, RowCursors, pb, statement_part};
-use meridian_model::limits::PAGE_ROWS;
+use meridian_model::limits::{Metered, PAGE_ROWS};
 use meridian_model::{
     Failure, Identity, LineDetails, Position, Reply, Request, Rows, Scan, TransferId, WalletId,
 };
@@ -12,8 +12,12 @@ use tonic::Status;
 use super::ledger::failure;
 use super::long::{LongRead, Out};
 
-/// A screenful takes one round trip.
-const LOOKUPS_AT_ONCE: usize = 64;
+/// So a line takes a bounded time, however often its hold was replaced.
+const INHERITED_HOLDS_MAX: usize = 16;
+/// Lookups spend their time in flight. A role's statements share half of what it may have under way.
+const LOOKUPS_OF_A_ROLE: usize = Metered::Small.limit().under_way / 2;
+/// A screenful always takes one round trip.
+const LOOKUPS_AT_ONCE_MIN: usize = 64;
 
 impl LongRead {
     pub async fn statement(
@@ -46,7 +50,8 @@ impl LongRead {
             let mut part = statement_part(self.at, &lines, &cursors);
             if wanted.with_references {
                 let lookups = stream::iter(lines).map(|line| self.details(line.position, wallet));
-                let found: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+                let at_once = (LOOKUPS_OF_A_ROLE / self.rivals()).max(LOOKUPS_AT_ONCE_MIN);
+                let found: Vec<_> = lookups.buffered(at_once).try_collect().await?;
                 for (line, details) in part.lines.iter_mut().zip(found) {
                     details.into_iter().for_each(|it| line.set_details(it));
                 }
@@ -58,29 +63,39 @@ impl LongRead {
         out.send(pb::StatementPart { timestamp, end, ..Default::default() }).await
     }
 
-    /// None if the owner's group has lost the transfer in a write-off.
+    /// With what it inherits from its hold, and from those that this has replaced.
     async fn details(
         &self,
         position: Position,
         wallet: WalletId,
     ) -> Result<Option<LineDetails>, Status> {
-        let found = match self.ask(Request::Line(position.identity, wallet)).await {
-            Reply::Line(found) => found.map(|it| *it),
-            Reply::Failed(Failure::HalfApplied { .. }) => self.in_journal(position, wallet).await?,
-            other => return Err(failure(other)),
+        let Some(mut details) = self.own_details(position.identity, wallet).await? else {
+            return Ok(None);
         };
-        let Some(mut details) = found else { return Ok(None) };
-        if let Some(hold) = details.hold_to_ask() {
-            match self.ask(Request::Line(hold, wallet)).await {
-                Reply::Line(found) => found.into_iter().for_each(|it| details.inherit(*it)),
-                Reply::Failed(Failure::HalfApplied { timestamp }) => {
-                    let found = self.in_journal(Position { timestamp, identity: hold }, wallet);
-                    found.await?.into_iter().for_each(|it| details.inherit(it));
-                }
-                other => return Err(failure(other)),
-            }
+        let mut next = details.hold_to_ask();
+        for _ in 0..INHERITED_HOLDS_MAX {
+            let Some(hold) = next else { break };
+            let Some(found) = self.own_details(hold, wallet).await? else { break };
+            let earlier = found.original;
+            details.inherit(found);
+            next = earlier.filter(|_| details.reference.is_empty());
         }
         Ok(Some(details))
+    }
+
+    /// None if the owner's group has lost the transfer in a write-off.
+    async fn own_details(
+        &self,
+        identity: Identity,
+        wallet: WalletId,
+    ) -> Result<Option<LineDetails>, Status> {
+        match self.ask(Request::Line(identity, wallet)).await {
+            Reply::Line(found) => Ok(found.map(|it| *it)),
+            Reply::Failed(Failure::HalfApplied { timestamp }) => {
+                self.in_journal(Position { timestamp, identity }, wallet).await
+            }
+            other => Err(failure(other)),
+        }
     }
 
     /// The journal has a half-applied transfer if only other groups than its owner's have lost it.

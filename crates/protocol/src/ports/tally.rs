@@ -26,7 +26,9 @@ pub enum Tally {
     Drawn { original: Identity, wallet: WalletId },
     /// One, for each void or final capture of the hold. Its owner keeps it, next to those.
     Ended { hold: Identity },
-    /// One commit's part of both, if it has another owner, whose group may lose it. Only a backup reads it.
+    /// One, if the hold has been replaced by that of the same owner with this id.
+    Replaced { hold: Identity, by: TransferId },
+    /// One commit's part of `Drawn` and `Ended`, if it has another owner, whose group may lose it. Only a backup reads it.
     /// `slot` is that of the original's owner, and `by` a hash of the commit's identity.
     Draw { slot: Slot, at: Timestamp, by: u64, original: TransferId, wallet: WalletId },
     ///  The same in a participant's book, in case the original's group should lose it.
@@ -55,6 +57,7 @@ const NOTED: u64 = 7 << 32;
 const NOTED_BY: u64 = 8 << 32;
 const MAX_BALANCE: u64 = 60 << 32;
 const DEBIT_LIMIT: u64 = 61 << 32;
+const REPLACED: u64 = 62 << 32;
 const AMENDED: [u64; 4] = [LIMIT, STATUS, MAX_BALANCE, DEBIT_LIMIT];
 
 pub(super) const EVER: Timestamp = Timestamp::from_nanos(i64::MIN);
@@ -106,6 +109,9 @@ impl Tally {
             Self::Ended { hold: Identity { owner, id } } => {
                 [DRAWN, owner, (id >> 64) as u64, id as u64, 0, 1]
             }
+            Self::Replaced { hold: Identity { owner, id }, by } => {
+                [REPLACED, owner, (id >> 64) as u64, id as u64, (by >> 64) as u64, by as u64]
+            }
             Self::Draw { slot, at, by, original, wallet } => [
                 DRAW + u64::from(slot),
                 word(at),
@@ -155,6 +161,7 @@ impl Tally {
         Some(match head - u64::from(slot) {
             DRAWN if e == 1 => Self::Ended { hold: identity(a, b, c) },
             DRAWN => Self::Drawn { original: identity(a, b, c), wallet: d },
+            REPLACED => Self::Replaced { hold: identity(a, b, c), by: identity(0, d, e).id },
             DRAW => Self::Draw {
                 slot,
                 at: timestamp(a),
@@ -261,6 +268,10 @@ impl TallyRange {
     /// The part of [`Self::drawn_from`] that is no amount.
     pub fn ends_of(Position { timestamp, identity: hold }: Position) -> Self {
         Self { after: timestamp, ..Self::alike(Tally::Ended { hold }.key(), 6) }
+    }
+
+    pub fn replacement_of(Position { timestamp, identity: hold }: Position) -> Self {
+        Self { after: timestamp, ..Self::alike(Tally::Replaced { hold, by: 0 }.key(), 4) }
     }
 
     /// The keys that share so many words with `key`. For those that use every word, `beyond` would leave out the last.

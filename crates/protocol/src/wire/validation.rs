@@ -230,10 +230,17 @@ fn goes_with(GroupPlan { own, draw, .. }: &GroupPlan, legs: &[Leg]) -> bool {
 fn suits(plan: &Plan, legs: &[Leg]) -> bool {
     let is_possible = |leg: &Leg, action| match action {
         Action::Post | Action::PostPrivileged => true,
-        Action::Release(0) => leg.change == 0,
-        Action::Reserve(0..) | Action::Expect => leg.change == 0 && plan.hold.is_some(),
-        Action::Release(amount @ 1..) => (-amount..=0).contains(&leg.change) && plan.hold.is_some(),
-        Action::Reserve(_) | Action::Release(_) | Action::Amend(_) => false,
+        Action::Release(0) if leg.change == 0 => true,
+        Action::Reserve(0..)
+        | Action::Expect
+        | Action::Verify
+        | Action::Replace { released: 0.., reserved: 1.., .. } => {
+            leg.change == 0 && plan.hold.is_some()
+        }
+        Action::Release(0..) => leg.change <= 0 && plan.hold.is_some(),
+        Action::Reserve(_) | Action::Release(_) | Action::Replace { .. } | Action::Amend(_) => {
+            false
+        }
     };
     let mut pairs = plan.steps.iter().zip(legs);
     plan.steps.len() == legs.len()

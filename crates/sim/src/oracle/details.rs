@@ -19,8 +19,8 @@ pub fn is_line_of(
     let (kind, legs) = match asked.kind {
         Kind::Transfer { refunds: None, .. } => (LineKind::Transfer, &asked.legs),
         Kind::Transfer { .. } => (LineKind::Refund, &asked.legs),
-        Kind::Hold(_) => (LineKind::Hold, &asked.legs),
-        Kind::Capture { .. } => (LineKind::Capture, &transfer.legs),
+        Kind::Hold(_) | Kind::Replace { .. } => (LineKind::Hold, &asked.legs),
+        Kind::Capture { .. } | Kind::CaptureWithTip { .. } => (LineKind::Capture, &transfer.legs),
         Kind::Void { .. } => (LineKind::Void, &transfer.legs),
         Kind::Amend { .. } => (LineKind::Terms, &transfer.legs),
     };

@@ -432,7 +432,7 @@ impl Judge<'_> {
         let confirmed = kind.original().and_then(|it| self.ledger.decisions.get(&it));
         let confirmed = confirmed.filter(|it| it.outcome.verdict == Verdict::Confirmed);
         let original = confirmed.map(|it| &it.transfer);
-        let held = original.and_then(|it| it.kind()).filter(|it| matches!(it, Kind::Hold { .. }));
+        let held = original.and_then(|it| it.kind()).filter(|it| it.expiry().is_some());
         let was_told = |it: &Transfer| {
             !two_were_wrong && self.known.get(&it.identity).is_some_and(|&told| told < call.start)
         };
@@ -446,6 +446,11 @@ impl Judge<'_> {
                 !original.is_some_and(|it| is_refundable(it) && was_told(it))
             }
             Invalid::LegNotAllowed { wallet } => match (held, original) {
+                (Some(hold), Some(it))
+                    if hold.is_hold_for_zero() && matches!(kind, Kind::CaptureWithTip { .. }) =>
+                {
+                    (wallet == it.identity.owner) != (change(kind, wallet) < 0)
+                }
                 (Some(hold), _) => (change(hold, wallet) < 0) != (change(kind, wallet) < 0),
                 (None, Some(original)) => !original.legs.iter().any(|leg| {
                     leg.wallet == wallet && leg.change.signum() == -change(kind, wallet).signum()

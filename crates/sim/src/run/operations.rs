@@ -39,7 +39,7 @@ impl Operations {
             .map(|it| AskedLeg { wallet: it.wallet, change: it.change, currency: plain.currency })
             .collect();
         let on_earlier = match self.dice.below(10) {
-            0..4 => self.settlement(),
+            0..4 => self.settlement(now),
             4 | 5 => self.refund(),
             _ => None,
         };
@@ -48,11 +48,20 @@ impl Operations {
                 let held = self.holds.iter().rfind(|it| Some(it.0) == kind.original());
                 let legs = held.filter(|_| kind.legs().is_empty()).map_or(kind.legs(), |it| &it.1);
                 let takes_rest = matches!(&kind, Kind::Capture { legs, .. } if legs.is_empty());
-                let owner = (chance < 4 && !takes_rest).then(|| self.dice.pick(legs).wallet);
+                let owner = (chance < 4 && !takes_rest && !kind.may_exceed_hold())
+                    .then(|| self.dice.pick(legs).wallet);
                 (kind, owner)
             }
             (_, 0..3) => {
                 (Kind::Amend { wallet: plain.identity.owner, amendment: self.amendment() }, None)
+            }
+            (_, 3) if self.dice.percent(30) => {
+                let zeros = legs.iter().map(|&leg| AskedLeg { change: 0, ..leg }).collect();
+                let kind = Kind::Hold { legs: zeros, expiry: self.expiry(now) };
+                let hold = self.finish(plain.identity.id, Some(plain.identity.owner), kind, now);
+                // Its tips and replacements are drawn from these.
+                self.holds.last_mut().expect("it was just sent").1 = legs;
+                return hold;
             }
             (_, 3..7) => {
                 (Kind::Hold { legs, expiry: self.expiry(now) }, Some(plain.identity.owner))
@@ -95,12 +104,16 @@ impl Operations {
         let transfer = Transfer::of_kind(id, owner, kind.clone(), deadline, Default::default());
         let transfer = transfer.expect("the legs balance");
         match kind {
-            Kind::Hold { legs, .. } => self.holds.push((transfer.identity, legs)),
+            Kind::Hold { legs, .. } | Kind::Replace { legs, .. } => {
+                self.holds.push((transfer.identity, legs))
+            }
             Kind::Capture { hold, legs, .. } if legs.is_empty() => {
                 let (_, legs) = self.holds.iter().rfind(|it| it.0 == hold).expect("it was sent");
                 self.refundable.push((transfer.identity, legs.clone()));
             }
-            Kind::Transfer { legs, .. } | Kind::Capture { legs, .. } => {
+            Kind::Transfer { legs, .. }
+            | Kind::Capture { legs, .. }
+            | Kind::CaptureWithTip { legs, .. } => {
                 self.refundable.push((transfer.identity, legs));
             }
             Kind::Void { .. } | Kind::Amend { .. } => {}
@@ -132,14 +145,31 @@ impl Operations {
         }
     }
 
-    fn settlement(&mut self) -> Option<Kind> {
+    fn settlement(&mut self, now: Timestamp) -> Option<Kind> {
         let (hold, held) = recent(&mut self.dice, &self.holds)?;
-        let legs = match self.dice.below(5) {
+        let legs = match self.dice.below(8) {
+            5 => return Some(Kind::CaptureWithTip { hold, legs: self.about(&held)? }),
+            6 | 7 => {
+                return Some(Kind::Replace {
+                    hold,
+                    legs: self.about(&held)?,
+                    expiry: self.expiry(now),
+                });
+            }
             0 => return Some(Kind::Void { hold }),
             1 | 2 => Vec::new(),
             _ => self.part_of(&held, 1)?,
         };
         Some(Kind::Capture { hold, legs, keeps_rest: self.dice.percent(60) })
+    }
+
+    /// The same legs, or up to twice a part of them.
+    fn about(&mut self, legs: &[AskedLeg]) -> Option<Vec<AskedLeg>> {
+        if self.dice.percent(25) {
+            return Some(legs.to_vec());
+        }
+        let doubled = |leg: AskedLeg| AskedLeg { change: 2 * leg.change, ..leg };
+        Some(self.part_of(legs, 1)?.into_iter().map(doubled).collect())
     }
 
     fn refund(&mut self) -> Option<Kind> {

@@ -191,6 +191,9 @@ fn path_of(sent: &Transfer, reason: Option<Reason>) -> &'static str {
             "confirmed: exchange"
         }
         (None, None | Some(Kind::Transfer { .. })) => "confirmed: transfer",
+        (None, Some(kind)) if kind.is_hold_for_zero() => "confirmed: hold for zero",
+        (None, Some(Kind::Replace { .. })) => "confirmed: replacement",
+        (None, Some(Kind::CaptureWithTip { .. })) => "confirmed: capture with a tip",
         (None, Some(Kind::Hold { .. })) => "confirmed: hold",
         (None, Some(Kind::Capture { .. })) => "confirmed: capture",
         (None, Some(Kind::Void { .. })) => "confirmed: void",

@@ -3,7 +3,7 @@
 use meridian_model::*;
 use meridian_sim::{Fault, Options, Shape, Weather};
 
-use crate::operations::{capture, hold, pay, refund};
+use crate::operations::{capture, hold, pay, refund, replace, tip};
 use crate::shop::{PAYERS, SHOPS, Shop};
 use crate::story::{Ending, MOMENT, SECOND, Story};
 
@@ -376,5 +376,43 @@ fn captures_that_each_of_two_groups_has_lost_all_count() -> Ending {
     it.lose(PAYERS, |it| it.confirms(capture(hold, &it.legs(400), true)))?;
     let tries = [301, 300].map(|amount| it.reason(it.shop, capture(hold, &it.legs(amount), true)));
     assert_eq!(tries, [Some(Reason::Exceeded), None]);
+    Ok(())
+}
+
+/// The shop raises a hold of 600 to 900, and this group loses that. Returns the old hold and the new.
+fn lose_a_replacement(
+    it: &mut Shop,
+    group: usize,
+) -> Result<[Identity; 2], meridian_sim::Violation> {
+    let old = it.hold(600);
+    let new = it.lose(group, |it| it.confirms(replace(old, &it.legs(900), SECOND * 20_000)))?;
+    Ok([old, it.story.identity(new)])
+}
+
+#[test]
+fn a_replacement_that_the_payers_group_has_lost_reserves_nothing_and_the_old_hold_can_be_freed()
+-> Ending {
+    let mut it = Shop::open(Story::begin(1)?);
+    let [old, new] = lose_a_replacement(&mut it, PAYERS)?;
+    assert_eq!(it.reason(it.shop, capture(old, &[], false)), Some(Reason::Settled));
+    assert_eq!(it.reason(it.shop, capture(new, &it.legs(1), true)), Some(Reason::Exceeded));
+    assert_eq!(it.reason(it.shop, tip(new, &it.legs(401))), Some(Reason::Funds));
+    assert_eq!(it.reason(it.shop, replace(new, &it.legs(401), SECOND)), Some(Reason::Funds));
+    it.confirms(tip(new, &it.legs(400)));
+    assert_eq!(it.posted_and_held(), (600, 600));
+    assert_eq!(it.reason(it.payer, Kind::Void { hold: old }), None);
+    assert_eq!(it.posted_and_held(), (600, 0));
+    Ok(())
+}
+
+#[test]
+fn a_replacement_that_its_owners_group_has_lost_has_ended_the_old_hold_and_can_be_freed() -> Ending
+{
+    let mut it = Shop::open(Story::begin(1)?);
+    let [old, new] = lose_a_replacement(&mut it, SHOPS)?;
+    assert_eq!(it.reason(it.shop, tip(old, &it.legs(1))), Some(Reason::Settled));
+    assert_eq!(it.posted_and_held(), (1_000, 900));
+    assert_eq!(it.reason(it.payer, Kind::Void { hold: new }), None);
+    assert_eq!(it.posted_and_held(), (1_000, 0));
     Ok(())
 }

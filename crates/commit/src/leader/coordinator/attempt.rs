@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use meridian_links::Sent;
 use meridian_model::feed::BACKDATED_MAX;
-use meridian_model::{GroupId, Invalid, Outcome, Sharding, Transfer};
+use meridian_model::{GroupId, Invalid, Kind, Outcome, Sharding, Transfer};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::wire::{AttemptId, LedgerMessage, Prepare, PrepareHead, Trace, digest};
@@ -286,8 +286,11 @@ impl Attempt {
         let row = prepares.outbox.rows(lane.peers, leader, to.group, head).push_mut(Prepare {
             sequence: serial.sequence,
             identity: underway.transfer.identity,
-            // It may be declined as early as this.
-            stamp: underway.stamp.max(self.stamp - BACKDATED_MAX),
+            // It may be declined as early as this. What exceeds a hold is known only from our stamp on.
+            stamp: match underway.transfer.kind().is_some_and(Kind::may_exceed_hold) {
+                true => self.stamp,
+                false => underway.stamp.max(self.stamp - BACKDATED_MAX),
+            },
             since: underway.since,
             currency: underway.currency.expect("the owner's own leg has set it"),
             is_funded: is_in_order && self.payers_missing == u16::from(to.is_payer_missing),

@@ -60,7 +60,8 @@ impl<'a> TransferView<'a> {
         let age = Age::new(self.since, self.transfer.identity, self.postings);
         let (kind, stamp, may_ride) = (self.transfer.kind(), self.stamp, self.may_ride());
         let (postings, is_backed) = (self.postings, self.backing == FundsCheck::Shown);
-        ClaimRequest { postings, kind, age, stamp, may_ride, is_backed, is_watched: false }
+        let plan = self.transfer.operation.as_ref().map(|it| &it.plan);
+        ClaimRequest { postings, kind, plan, age, stamp, may_ride, is_backed, is_watched: false }
     }
 
     #[inline]

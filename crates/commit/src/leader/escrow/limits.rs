@@ -46,13 +46,13 @@ impl Escrow {
         self.with_lows.insert(slot);
     }
 
-    /// The ruling by the wallet's limits alone.
+    /// The ruling by the wallet's limits alone, on the part of a `whole` claim that its hold does not cover.
     #[cold]
     pub(super) fn rule_by_limits(
         &self,
         book: &impl Book,
         (id, wallet): (WalletId, WalletState),
-        posting @ Posting { slot, change, kind }: Posting,
+        (posting @ Posting { slot, change, kind }, whole): (Posting, Posting),
         (age, at): (Age, Timestamp),
         horizon: Horizon,
     ) -> EscrowVerdict {
@@ -63,7 +63,11 @@ impl Escrow {
             return EscrowVerdict::Claim;
         }
         let ruling = match change {
-            ..0 => self.rule_debit(book, (id, wallet), posting, at, horizon.floor),
+            ..0 => {
+                let ruling = self.rule_debit(book, (id, wallet), posting, at, horizon.floor);
+                self.windows.borrow_mut().count(slot, -i128::from(whole.change));
+                ruling
+            }
             0.. => rule_credit((id, wallet), (slot, change, kind), claims),
         };
         let Some(kept) = contended.map(|it| &it.kept) else { return ruling };
@@ -93,9 +97,7 @@ impl Escrow {
         let (claims, amount) = (self.wallets.get(slot), -i128::from(change));
         let undecided = claims.map_or(0, Claims::whole_debits);
         let others = claims.and_then(Claims::contended).map(|it| it.operations).unwrap_or_default();
-        let mut windows = self.windows.borrow_mut();
         if !kind.is_bound_by_limits() {
-            windows.count(slot, amount);
             // It could commit below an ordinary debit, and use what that was promised.
             let must_wait =
                 kind == ActionKind::PostPrivileged && undecided > others.unlimited_debits;
@@ -120,8 +122,7 @@ impl Escrow {
             )
         };
         let is_within = |most| allowance(most, 0) == Allowance::Within;
-        let found = windows.debited(book, question, is_within);
-        windows.count(slot, amount);
+        let found = self.windows.borrow_mut().debited(book, question, is_within);
         match found.map(|it| it.map_or(Allowance::Within, |debited| allowance(debited, undecided)))
         {
             Ok(Allowance::Within) => EscrowVerdict::Claim,

@@ -26,7 +26,7 @@ mod windows;
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 
-use meridian_model::{Identity, Kind, Reason, WalletId, WalletLimits, WalletStatus};
+use meridian_model::{Identity, Kind, Plan, Reason, WalletId, WalletLimits, WalletStatus};
 use meridian_money::{ActionKind, is_within_limits_at_a_glance};
 use meridian_protocol::ports::{Account, Book, Slot};
 use meridian_protocol::wire::AttemptId;
@@ -62,6 +62,8 @@ pub struct ClaimRequest<'a> {
     pub postings: &'a [Posting],
     /// Of an operation of our own.
     pub kind: Option<&'a Kind>,
+    /// Of any operation. It has at least the steps of these postings.
+    pub plan: Option<&'a Plan>,
     pub age: Age,
     /// Its request's stamp, below which it cannot be declined.
     pub stamp: Timestamp,
@@ -272,7 +274,9 @@ impl Escrow {
         horizon: impl Fn() -> Horizon,
     ) -> EscrowVerdict {
         let mut ruling = EscrowVerdict::Claim;
-        for &posting @ Posting { slot, change, kind } in claim_request.postings {
+        for &whole in claim_request.postings {
+            let posting @ Posting { slot, change, kind } =
+                operations::beyond_hold(book, whole, claim_request.plan);
             let claims = self.wallets.get(slot);
             let contended = claims.and_then(Claims::contended);
             let is_plain = kind == ActionKind::Post;
@@ -281,7 +285,8 @@ impl Escrow {
             let wallet = account.state(book.amendments(slot), held);
             if wallet.limits != WalletLimits::NONE {
                 let (owner, when) = ((account.wallet, wallet), (claim_request.age, at));
-                ruling = ruling.max(self.rule_by_limits(book, owner, posting, when, horizon()));
+                ruling =
+                    ruling.max(self.rule_by_limits(book, owner, (posting, whole), when, horizon()));
             }
             if (!is_plain
                 || wallet.status != WalletStatus::Open
@@ -324,6 +329,8 @@ impl Escrow {
                 Fit::Undecided { lacking } if is_next() && can_ride(lacking) => EscrowVerdict::Ride,
                 // No lack of funds declines it, now or in the past.
                 _ if kind == ActionKind::PostPrivileged => EscrowVerdict::Wait,
+                // In the past its hold may have had more left.
+                _ if kind.exceeds_hold() => EscrowVerdict::Wait,
                 _ if claim_request.stamp > horizon().overdue || may_be_freed() => {
                     EscrowVerdict::Wait
                 }

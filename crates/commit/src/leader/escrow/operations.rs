@@ -5,8 +5,9 @@
 //! it could commit below one and spend what that was promised. While either waits, the new steps that would keep
 //! it waiting yield. They never wait for it, so it is part of no deadlock. `models/terms.pml` has the argument.
 
-use meridian_model::{Amendment, Kind, Reason, WalletId, WalletState, WalletStatus};
+use meridian_model::{Amendment, Kind, Plan, Reason, WalletId, WalletState, WalletStatus};
 use meridian_money::{ActionKind, forbids};
+use meridian_protocol::ports::Book;
 
 use super::contended::Claim;
 use super::{ClaimRequest, Claims, EscrowVerdict};
@@ -34,7 +35,7 @@ impl OperationClaims {
     #[cold]
     pub fn count(&mut self, kind: ActionKind, change: i64, sign: i32) {
         self.amendments += sign * i32::from(kind.amends());
-        self.releases += sign * i32::from(kind == ActionKind::Release);
+        self.releases += sign * i32::from(kind.may_free());
         if kind.may_pass_limit() {
             self.unlimited_debits -= i128::from(sign) * i128::from(change.min(0));
         }
@@ -100,6 +101,16 @@ impl Claims<'_> {
     }
 }
 
+/// The part of a claim that needs funds. `models/replace.pml` has the argument.
+#[inline]
+pub(super) fn beyond_hold(book: &impl Book, whole: Posting, plan: Option<&Plan>) -> Posting {
+    let Some(plan) = plan.filter(|_| whole.kind.exceeds_hold()) else { return whole };
+    Posting {
+        change: whole.change + plan.action_on(book.account(whole.slot).wallet).released(),
+        ..whole
+    }
+}
+
 /// The ruling on a step, or `None` if it is up to the wallet's funds alone.
 #[cold]
 pub(super) fn rule(
@@ -133,13 +144,20 @@ pub(super) fn rule(
         {
             EscrowVerdict::Yield
         }
-        (ActionKind::Release, _)
+        (ActionKind::Release | ActionKind::Extend, _)
             if contended.is_some_and(|contended| contended.pauses_credits_of(age)) =>
         {
             EscrowVerdict::Yield
         }
         // Held money is the hold's already, so no limit applies.
-        (ActionKind::Capture | ActionKind::Release | ActionKind::Expect, _) => EscrowVerdict::Claim,
+        (
+            ActionKind::Capture
+            | ActionKind::Release
+            | ActionKind::Extend
+            | ActionKind::Expect
+            | ActionKind::Verify,
+            _,
+        ) => EscrowVerdict::Claim,
         (ActionKind::PostPrivileged, _) if change < 0 && !fits => {
             if debits > others.unlimited_debits {
                 EscrowVerdict::Wait
@@ -149,13 +167,20 @@ pub(super) fn rule(
                 out_of_range
             }
         }
-        (ActionKind::Reserve, _)
+        (ActionKind::Reserve | ActionKind::Raise, _)
             if fits
                 && i128::from(wallet.held) + undecided.debits - i128::from(change)
                     > i64::MAX.into() =>
         {
             out_of_range
         }
-        (ActionKind::Post | ActionKind::PostPrivileged | ActionKind::Reserve, _) => return None,
+        (
+            ActionKind::Post
+            | ActionKind::PostPrivileged
+            | ActionKind::Reserve
+            | ActionKind::Raise
+            | ActionKind::Tip,
+            _,
+        ) => return None,
     })
 }

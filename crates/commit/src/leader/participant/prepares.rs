@@ -30,11 +30,12 @@ const LEFT_OUT: &str =
 const HOLD_LEFT_OUT: &str =
     "left out a lost hold, as it was prepared twice: run `meridian audit --transfers`";
 
-fn claim_request<'a>(prepare: &Prepare, postings: &'a [Posting]) -> ClaimRequest<'a> {
+fn claim_request<'a>(prepare: &'a Prepare, postings: &'a [Posting]) -> ClaimRequest<'a> {
     let age = Age::new(prepare.since, prepare.identity, postings);
     ClaimRequest {
         postings,
         kind: None,
+        plan: prepare.plan.as_ref().map(|it| &it.own),
         age,
         stamp: prepare.stamp,
         may_ride: prepare.may_ride,
@@ -323,9 +324,8 @@ impl<B: Book> Leader<'_, B> {
         if let Some(Unprepared::Parked(_, parked)) =
             self.leadership.participant.remote_attempts.unprepared.get(&attempt)
             && self.ledger.passes_parity(parked.parity == parked.parity())
-            && let postings = parked.postings.clone()
-            && self.rule_remote(attempt, claim_request(&parked.row, &postings))
-                != EscrowVerdict::Wait
+            && let (row, postings) = (parked.row.clone(), parked.postings.clone())
+            && self.rule_remote(attempt, claim_request(&row, &postings)) != EscrowVerdict::Wait
             && let Some((from, parked)) = self.unpark_remote(attempt)
         {
             self.schedule_remote(from, &parked.head, &parked.row, &parked.postings);
@@ -551,7 +551,7 @@ impl<B: Book> Leader<'_, B> {
     #[cold]
     fn is_lost_reservation(&self, prepare: PrepareNumber, at: Timestamp) -> bool {
         let plan = self.ledger.prepared(prepare).body.plan();
-        plan.is_some_and(|it| it.steps.iter().any(|step| step.action.held_change() > 0))
+        plan.is_some_and(|it| it.steps.iter().any(|step| step.action.reserved() > 0))
             && self.ledger.state.agreement.losses.iter().any(|it| it.after < at)
     }
 

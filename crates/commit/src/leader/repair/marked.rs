@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
-    Endpoint, Expiry, Found, GroupId, Identity, Leg, Position, StatementLine, Verdict,
+    Endpoint, Expiry, Found, GroupId, Identity, Kind, Leg, Position, StatementLine, Verdict,
 };
 use meridian_protocol::ports::{Book, Decision, Safeguard};
 use meridian_protocol::wire::{AgreementMessage, Answer, LegsQuestion};
@@ -59,14 +59,14 @@ impl<B: Book> Leader<'_, B> {
         for &leg in transfer.legs.iter().filter(|it| transfer.has_effect(it)) {
             legs.entry(self.ledger.sharding.group_of(leg.wallet)).or_default().push(leg);
         }
-        let hold = transfer.operation.as_ref().and_then(|it| it.plan.hold);
+        let expiry = transfer.kind().and_then(Kind::expiry);
         let id = self.lane.turn.rng.random();
         let question = |legs| LegsQuestion {
             id,
             position: Position { timestamp, identity: transfer.identity },
             legs,
             // A hold that was posted late would have another expiry there, and could not be captured.
-            may_be_late: hold.is_none_or(|it| matches!(it.1, Expiry::At(_))),
+            may_be_late: expiry.is_none_or(|it| matches!(it, Expiry::At(_))),
         };
         // A restore can have joined the group that lost them to ours.
         let own = question(legs.remove(&self.group()).unwrap_or_default());

@@ -1,7 +1,6 @@
 //! No caller's operations keep another's from their turn.
 
 use meridian_model::limits::Limit;
-use meridian_sim::Sickness;
 
 use super::*;
 

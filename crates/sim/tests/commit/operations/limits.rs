@@ -1,6 +1,6 @@
 //! Caps on balances and limits on debits. The oracle judges every outcome of these at its timestamp.
 
-use meridian_sim::{Loss, Sickness};
+use meridian_sim::Loss;
 
 use super::*;
 
@@ -15,16 +15,6 @@ fn debit_limit(wallet: WalletId, amount: i64, window: Span) -> Kind {
 }
 
 impl Bank {
-    fn slow_down(&mut self, group: usize, by: Span) {
-        for node in self.world.topology().placement[group].wanted.clone() {
-            self.world.inject(Fault::Sick {
-                node,
-                sickness: Sickness::Late(by),
-                length: ms(5_000),
-            });
-        }
-    }
-
     /// All the others must be declined for this reason.
     fn confirmed_among(&mut self, calls: &[CallId], reason: Reason) -> usize {
         let reasons = Vec::from_iter(calls.iter().map(|&it| self.outcome(it).reason));

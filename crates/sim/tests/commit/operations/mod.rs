@@ -4,12 +4,14 @@ mod fairness;
 mod features;
 mod full_batches;
 mod limits;
+mod mixed;
 mod races;
 mod rejections;
+mod replacing;
 mod restarts;
 
 use meridian_model::*;
-use meridian_sim::{CallId, Fault, Options, Shape, World};
+use meridian_sim::{CallId, Fault, Options, Shape, Sickness, World};
 use meridian_time::{Span, Timestamp};
 
 const EUR: Currency = Currency(*b"EUR");
@@ -41,6 +43,14 @@ pub fn hold(changes: &[(WalletId, i64)], span: Span) -> Kind {
 
 pub fn capture(hold: Identity, changes: &[(WalletId, i64)], keeps_rest: bool) -> Kind {
     Kind::Capture { hold, legs: legs(changes), keeps_rest }
+}
+
+pub fn replace(hold: Identity, changes: &[(WalletId, i64)], span: Span) -> Kind {
+    Kind::Replace { hold, legs: legs(changes), expiry: Expiry::After(span) }
+}
+
+pub fn tip(hold: Identity, changes: &[(WalletId, i64)]) -> Kind {
+    Kind::CaptureWithTip { hold, legs: legs(changes) }
 }
 
 pub fn set(wallet: WalletId, status: WalletStatus) -> Kind {
@@ -89,6 +99,16 @@ impl Bank {
 
     fn leader(&self, group: GroupId) -> NodeId {
         self.world.leader_of(group).unwrap()
+    }
+
+    fn slow_down(&mut self, group: usize, by: Span) {
+        for node in self.world.topology().placement[group].wanted.clone() {
+            self.world.inject(Fault::Sick {
+                node,
+                sickness: Sickness::Late(by),
+                length: ms(5_000),
+            });
+        }
     }
 
     fn count(&self, what: &str) -> u64 {

@@ -95,12 +95,16 @@ public final class Answers {
   /**
    * What has become of a hold, transfer or capture.
    *
-   * @param holdState of a hold: "open", "captured", "voided" or "expired"
+   * @param holdState of a hold: "open", "captured", "voided", "expired" or "replaced"
    * @param captured what a hold's captures have paid, if it has one currency
    * @param legs a hold's debits, or the legs of anything else
+   * @param replacedBy the id of the hold that has replaced it, which has the same owner
    */
   public record Remainder(
-      Optional<String> holdState, Optional<Long> captured, List<LegRemainder> legs) {}
+      Optional<String> holdState,
+      Optional<Long> captured,
+      List<LegRemainder> legs,
+      Optional<UUID> replacedBy) {}
 
   /** How much of a leg can still be captured or refunded, and how much has been refunded. */
   public record LegRemainder(long wallet, long left, long refunded) {}

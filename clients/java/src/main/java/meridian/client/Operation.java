@@ -53,6 +53,17 @@ public record Operation(
 
     record Capture(Identity hold, List<Leg> legs, boolean keepRest) implements Kind {}
 
+    record CaptureWithTip(Identity hold, List<Leg> legs) implements Kind {}
+
+    /** The new hold is a {@link HoldFor} or a {@link HoldUntil}. */
+    record Replace(Identity hold, Kind newHold) implements Kind {
+      public Replace {
+        if (!(newHold instanceof HoldFor || newHold instanceof HoldUntil)) {
+          throw new IllegalArgumentException("only a new hold can replace a hold");
+        }
+      }
+    }
+
     record VoidHold(Identity hold) implements Kind {}
 
     record SetOverdraftLimit(long limit) implements Kind {}
@@ -100,6 +111,17 @@ public record Operation(
   /** The legs may debit only the held wallets. The rest is freed, unless it is kept. */
   public static Operation capture(UUID id, Identity hold, List<Leg> legs, boolean keepRest) {
     return new Operation(id, hold.owner(), new Kind.Capture(hold, List.copyOf(legs), keepRest));
+  }
+
+  /** A final capture whose debits may exceed what is left, if the funds allow. */
+  public static Operation captureWithTip(UUID id, Identity hold, List<Leg> legs) {
+    return new Operation(id, hold.owner(), new Kind.CaptureWithTip(hold, List.copyOf(legs)));
+  }
+
+  /** Makes this hold end an open one as it is placed, and gives it that one's owner. */
+  public Operation replacing(Identity hold) {
+    return new Operation(
+        id, hold.owner(), new Kind.Replace(hold, kind), validUntil, reference, labels);
   }
 
   /** Frees all that is left of a hold. */

@@ -39,6 +39,10 @@ final class OperationCodec {
             .putAllMetadata(operation.labels().metadata());
     operation.validUntil().ifPresent(it -> wire.setValidUntil(ReadAt.nanos(it)));
     Kind kind = operation.kind();
+    if (kind instanceof Kind.Replace it) {
+      wire.getHoldBuilder().setReplaces(encode(it.hold()));
+      kind = it.newHold();
+    }
     if (kind instanceof Kind.Post it) {
       wire.getTransferBuilder().addAllLegs(encode(it.legs())).setPrivileged(it.privileged());
       it.refunds().ifPresent(original -> wire.getTransferBuilder().setRefunds(encode(original)));
@@ -53,6 +57,11 @@ final class OperationCodec {
           .addAllLegs(encode(it.legs()))
           .setHold(encode(it.hold()))
           .setKeepRest(it.keepRest());
+    } else if (kind instanceof Kind.CaptureWithTip it) {
+      wire.getCaptureBuilder()
+          .addAllLegs(encode(it.legs()))
+          .setHold(encode(it.hold()))
+          .setAllowTip(true);
     } else if (kind instanceof Kind.VoidHold it) {
       wire.getVoidBuilder().setHold(encode(it.hold()));
     } else if (kind instanceof Kind.SetOverdraftLimit it) {
@@ -135,7 +144,8 @@ final class OperationCodec {
         Optional.of(wire.getCaptured()).filter(it -> wire.hasCaptured()),
         wire.getLegsList().stream()
             .map(it -> new LegRemainder(it.getWallet(), it.getLeft(), it.getRefunded()))
-            .toList());
+            .toList(),
+        Optional.of(Transfer.decode(wire.getReplacedBy())).filter(it -> wire.hasReplacedBy()));
   }
 
   static Optional<LineDetails> details(StatementLine line) {
@@ -160,7 +170,7 @@ final class OperationCodec {
     for (var step : wire.getStepsList()) {
       currencies.put(step.getWallet(), step.getCurrency());
       switch (step.getAction()) {
-        case ACTION_RESERVE -> held.put(step.getWallet(), step.getAmount());
+        case ACTION_RESERVE, ACTION_REPLACE -> held.put(step.getWallet(), step.getAmount());
         case ACTION_RELEASE -> held.put(step.getWallet(), -step.getAmount());
         default -> {}
       }
@@ -214,13 +224,19 @@ final class OperationCodec {
     var hold = wire.getHold();
     var transfer = wire.getTransfer();
     return switch (wire.getKindCase()) {
-      case HOLD ->
-          hold.hasExpiresAt()
-              ? new Kind.HoldUntil(legs, instant(hold.getExpiresAt()))
-              : new Kind.HoldFor(legs, Duration.ofNanos(hold.getExpiresAfterNanos()));
-      case CAPTURE ->
-          new Kind.Capture(
-              identity(wire.getCapture().getHold()), legs, wire.getCapture().getKeepRest());
+      case HOLD -> {
+        Kind placed =
+            hold.hasExpiresAt()
+                ? new Kind.HoldUntil(legs, instant(hold.getExpiresAt()))
+                : new Kind.HoldFor(legs, Duration.ofNanos(hold.getExpiresAfterNanos()));
+        yield hold.hasReplaces() ? new Kind.Replace(identity(hold.getReplaces()), placed) : placed;
+      }
+      case CAPTURE -> {
+        var capture = wire.getCapture();
+        yield capture.getAllowTip()
+            ? new Kind.CaptureWithTip(identity(capture.getHold()), legs)
+            : new Kind.Capture(identity(capture.getHold()), legs, capture.getKeepRest());
+      }
       case VOID -> new Kind.VoidHold(identity(wire.getVoid().getHold()));
       case AMENDMENT -> kind(wire.getAmendment());
       default -> {
