@@ -91,10 +91,10 @@ impl Replies {
         self.others.push_back((key, reply));
     }
 
-    /// Hints that they are about to be read, by another thread than wrote them.
-    pub fn prefetch(&self) {
-        crate::prefetch_all(&self.words);
-        crate::prefetch_all(self.others.as_slices().0);
+    /// For when they are about to be read, by another thread than wrote them.
+    pub fn fetch(&self) {
+        crate::fetch_all(&self.words);
+        crate::fetch_all(self.others.as_slices().0);
     }
 
     #[inline(always)]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use meridian_model::packing::Unpacker;
 use meridian_model::section::{SECTION_ROWS_MAX, SectionBuilder};
 use meridian_model::{
-    Endpoint, GroupId, Outcome, PackedTransfer, Reply, Request, prefetch_beyond, prefetch_end,
+    Endpoint, GroupId, Outcome, PackedTransfer, Reply, Request, fetch_each, prefetch_end,
 };
 use meridian_protocol::wire::{
     Answer, CallId, Confirmation, LedgerMessage, Sequence, TransferBatch,
@@ -394,9 +394,7 @@ impl Front {
         let Some((stamp, sending)) = sending.and_then(|it| Some((it.stamp()?, it))) else {
             return outcomes.for_each(|(id, after, _)| other(id, after));
         };
-        for (id, ..) in outcomes.clone() {
-            prefetch_beyond(&sending.rows[0], place_of(id).1 * size_of::<Admitted>());
-        }
+        fetch_each(outcomes.clone().filter_map(|it| sending.rows.get(place_of(it.0).1)));
         let (now, frontier) = (lane.turn.now, lane.order.frontier(&lane.turn, sending.since));
         let mut timed = 0;
         for (id, after, outcome) in outcomes {

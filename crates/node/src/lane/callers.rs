@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use meridian_engine::{RequestTime, Requests, Ticket, TokenId};
-use meridian_model::{Conditions, Replies, Reply, Request, SmallRequests, prefetch};
+use meridian_model::{Conditions, Replies, Reply, Request, SmallRequests, fetch_each};
 use meridian_time::{Monotonic, Span};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -211,14 +211,15 @@ impl Callers {
 
     /// For replies that are all of the usual kinds.
     pub fn reply_to_all(&mut self, replies: &Replies, now: Instant) {
-        for (ticket, reply) in replies.usual() {
-            if let ReplyTo::Stream { slot, tags, .. } =
+        fetch_each(replies.usual().filter_map(|(ticket, reply)| {
+            let ReplyTo::Stream { slot, tags, .. } =
                 &self.waiting[(ticket >> 32) as usize].reply_to
-            {
-                prefetch(&tags[ticket as u32 as usize]);
-                self.streams[*slot].words_to_come += reply.words();
-            }
-        }
+            else {
+                return None;
+            };
+            self.streams[*slot].words_to_come += reply.words();
+            tags.get(ticket as u32 as usize)
+        }));
         for (ticket, reply) in replies.usual() {
             let latency = self.latency_of(ticket, now);
             self.latencies.record_usual(reply, latency);

@@ -7,6 +7,7 @@ use meridian_cluster::Role;
 use meridian_model::limits::{Metered, SMALL_READ_WALLETS, SUBMISSION_WEIGHT};
 use meridian_model::{
     Conditions, Invalid, LEGS_MAX, Refusal, Reply, Request, SmallRequest, SmallRequests, WalletId,
+    prefetch_end,
 };
 use meridian_time::Span;
 
@@ -114,6 +115,7 @@ impl<L: Fn(Option<WalletId>) -> usize, K: FnMut(&Request) -> Option<Metered>> It
             self.begin_small(lane);
         }
         let pile = &mut self.small[lane];
+        prefetch_end(&pile.tags);
         pile.tags.push(tag);
         pile.requests.push(request, conditions);
         if pile.requests.weight() >= SUBMISSION_WEIGHT {

@@ -225,7 +225,7 @@ impl Exchange {
                 answers.push(tag, reply);
                 self.unanswered -= 1;
             } else if let Poll::Ready(Some(replies)) = self.replies.receiver.poll_recv(context) {
-                replies.prefetch();
+                replies.fetch();
                 self.unpacked = replies;
             } else if let Some(replies) = self.wide.as_mut().and_then(|it| it.answered(context)) {
                 self.unpacked = replies;

@@ -1,6 +1,6 @@
 //! Small reads that share one timestamp, and the distinct wallets that they need of each group.
 
-use meridian_model::{GroupId, WalletId, prefetch_all, prefetch_beyond, prefetch_end};
+use meridian_model::{GroupId, WalletId, fetch_all, fetch_each, prefetch_end};
 use meridian_protocol::wire::{CallId, ReadMode, Sequence, Slice};
 use meridian_time::{Monotonic, Timestamp};
 
@@ -195,24 +195,26 @@ impl Batch {
         NONE
     }
 
-    /// Hints that these places are about to be answered.
+    /// For places that are about to be answered.
     #[inline(always)]
-    pub fn prefetch(&self, places: impl ExactSizeIterator<Item = u16>) {
+    pub fn fetch(&self, places: impl ExactSizeIterator<Item = u16>) {
         if places.len() * PLACES_IN_A_LINE >= self.places.len() {
-            prefetch_all(&self.places);
-            prefetch_all(&self.uses);
-            prefetch_all(&self.reads);
+            fetch_all(&self.places);
+            fetch_all(&self.uses);
+            fetch_all(&self.reads);
         }
-        places
-            .filter_map(|it| self.known.get(usize::from(it)))
-            .for_each(|it| prefetch_beyond(it, 0));
+        fetch_each(places.filter_map(|it| self.known.get(usize::from(it))));
     }
 
-    /// Hints that this one is about to leave.
+    /// For reads that are about to leave.
     #[inline(always)]
-    pub fn prefetch_read(&self, read: u16) {
-        prefetch_beyond(&self.admitted[usize::from(read)], 0);
-        self.places_of(read).for_each(|it| prefetch_beyond(&self.known[it], 0));
+    pub fn fetch_reads(&self, reads: &[u16]) {
+        if reads.len() * 4 >= self.reads.len() {
+            fetch_all(&self.admitted);
+            return fetch_all(&self.known[..self.known.len().min(self.places.len())]);
+        }
+        fetch_each(reads.iter().map(|&it| &self.admitted[usize::from(it)].window));
+        fetch_each(reads.iter().flat_map(|&it| self.places_of(it)).map(|it| &self.known[it]));
     }
 
     #[inline(always)]
@@ -234,8 +236,8 @@ impl Batch {
 
     /// For each slice that `is_due`, the wallets that have no answer. The others are empty.
     pub fn fill_questions(&self, questions: &mut Vec<Slice>, is_due: impl Fn(usize) -> bool) {
-        prefetch_all(&self.places);
-        prefetch_all(&self.wallets);
+        fetch_all(&self.places);
+        fetch_all(&self.wallets);
         questions.extend(self.slices.iter().enumerate().map(|(at, slice)| {
             let room = if is_due(at) { slice.unanswered.into() } else { 0 };
             let mut question =

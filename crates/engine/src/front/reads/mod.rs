@@ -196,7 +196,7 @@ impl Front {
             |it: &Known| it.is_something() && (it.from == stamp || it.from > stamp && may_move);
         let mut answered = std::mem::take(&mut self.reads.answered);
         if let Answer::Slice(rows) = answer {
-            batch.prefetch(rows.iter().map(|it| it.place));
+            batch.fetch(rows.iter().map(|it| it.place));
         }
         let mut take = |place, known| match could_be(&known) {
             true => batch.fill((group, place), known, |read, missing| {
@@ -257,7 +257,7 @@ impl Front {
         let frontier = lane.order.frontier(&lane.turn, batch.since);
         let waited = wait_ends(lane, batch.stamp) < frontier;
         let mut early = vec![];
-        reads.iter().for_each(|&read| batch.prefetch_read(read));
+        batch.fetch_reads(reads);
         for &read in reads {
             let all = (Timestamp::ZERO, Timestamp::MAX);
             let (at, until) = batch
