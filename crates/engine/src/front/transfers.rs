@@ -88,8 +88,18 @@ impl Sending {
         self.rows.get(row).is_some_and(|it| it.window.is_some())
     }
 
+    /// Only the rows that are still packed.
     fn send(&mut self, lane: &mut Lane) {
-        let message = LedgerMessage::Transfers(self.batch.clone().expect("it is closed"));
+        let mut batch = self.batch.clone().expect("it is closed");
+        if self.packed < self.rows.len() {
+            let (all, mut rest) = (&batch.rows, SectionBuilder::default());
+            for row in (0..all.len()).filter(|&it| self.is_packed(it)) {
+                rest.content().extend_from_slice(all.content(row).0);
+                rest.end_row(all.identity(row), all.number(row));
+            }
+            batch = Arc::new(TransferBatch { rows: rest.finish(), ..*batch });
+        }
+        let message = LedgerMessage::Transfers(batch);
         self.part.sent = lane.peers.ask_leader(&lane.turn, self.part.group, message);
     }
 
@@ -448,15 +458,14 @@ impl Front {
         time: Monotonic,
         resends_max: usize,
     ) -> (usize, bool) {
-        let (mut ended, mut unpacked, mut resent) = (vec![], vec![], 0);
+        let (mut ended, mut resent) = (vec![], 0);
         for sending in
             self.transfers.sections.due_by(time, lane.turn.now + lane.turn.profile.between_looks)
         {
-            let Some(&TransferBatch { deadline, ref rows, .. }) = sending.batch.as_deref() else {
+            let Some(&TransferBatch { deadline, .. }) = sending.batch.as_deref() else {
                 continue;
             };
-            let (arrived, is_stamping, count) =
-                (sending.arrived, sending.stamp().is_none(), rows.len());
+            let (arrived, is_stamping) = (sending.arrived, sending.stamp().is_none());
             let life = |deadline| Life { arrived, deadline, is_stamping, writes: true };
             if overdue(lane, life(deadline)).is_some() {
                 sending.leaving.retain(|it| {
@@ -469,14 +478,12 @@ impl Front {
                 });
                 ended.push(sending.id);
             } else if is_stamping || sending.packed == 0 || resent >= resends_max {
-            } else if sending.packed < count {
-                unpacked.push(sending.id);
             } else if is_unanswered_for_too_long(lane, &sending.part, arrived, None) {
                 sending.send(lane);
-                resent += count;
+                resent += sending.packed;
             }
         }
-        for &id in ended.iter().chain(&unpacked) {
+        for &id in &ended {
             let is_stamping =
                 self.transfers.sections.get(id).is_some_and(|it| it.stamp().is_none());
             // Only some may have expired, and the others lose their section's place in the line.
