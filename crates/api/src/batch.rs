@@ -63,42 +63,14 @@ fn lists<'a, T>(counts: &'a [u32], mut flat: &'a [T]) -> impl Iterator<Item = &'
     counts.iter().map(move |&count| flat.split_off(..count as usize).expect("checked columns"))
 }
 
-/// A column with room for a good deal more than `expected`. Most of a batch's cost was in growing them.
-fn column<T>(expected: usize) -> Vec<T> {
-    Vec::with_capacity(expected + expected / 2 + 8)
-}
-
 impl pb::Batch {
-    /// An empty batch that expects about so many transfers and reads.
-    pub fn with_room((transfers, reads): (usize, usize)) -> Self {
-        let transfers = (transfers > 0).then(|| pb::TransferColumns {
-            tags: column(transfers),
-            id_high: column(transfers),
-            id_low: column(transfers),
-            owners: column(transfers),
-            leg_counts: column(transfers),
-            wallets: column(5 * transfers / 2),
-            changes: column(5 * transfers / 2),
-            millis_left: column(transfers),
-            ..Default::default()
-        });
-        let reads = (reads > 0).then(|| pb::ReadColumns {
-            tags: column(reads),
-            wallet_counts: column(reads),
-            wallets: column(2 * reads),
-            millis_left: column(reads),
-            ..Default::default()
-        });
-        Self { transfers, reads, ..Default::default() }
-    }
-
     /// `left` is the time until its deadline, if it has one.
     pub fn push_transfer(&mut self, tag: u64, transfer: &Transfer, left: Option<Span>) {
         if let operation @ Some(_) = pb::Operation::unless_in_columns(transfer) {
             let millis_left = left.map_or(0, millis);
             return self.operations.push(pb::BatchedOperation { tag, operation, millis_left });
         }
-        let columns = self.transfers.get_or_insert_default();
+        let columns = self.transfers.get_or_insert_with(Spare::spare);
         let (index, id) = (columns.tags.len(), pb::TransferId::from(transfer.identity.id));
         columns.tags.push(tag);
         columns.id_high.push(id.high);
@@ -119,7 +91,7 @@ impl pb::Batch {
     }
 
     pub fn push_read(&mut self, tag: u64, wallets: &[WalletId], at: ReadAt) {
-        let columns = self.reads.get_or_insert_default();
+        let columns = self.reads.get_or_insert_with(Spare::spare);
         if at != ReadAt::Strong {
             let (index, at) = (columns.tags.len(), pb::ReadAt::from(at));
             put_sparse(&mut columns.at_kinds, index, at.kind);
@@ -138,8 +110,12 @@ impl pb::Batch {
 
     /// Gives every item that has been pushed the highest timestamp that its caller has seen.
     pub fn set_seen(&mut self, seen: Timestamp) {
-        self.transfers.iter_mut().for_each(|it| it.seen = vec![seen.as_nanos(); it.tags.len()]);
-        self.reads.iter_mut().for_each(|it| it.seen = vec![seen.as_nanos(); it.tags.len()]);
+        let fill = |column: &mut Vec<i64>, items| {
+            column.clear();
+            column.resize(items, seen.as_nanos());
+        };
+        self.transfers.iter_mut().for_each(|it| fill(&mut it.seen, it.tags.len()));
+        self.reads.iter_mut().for_each(|it| fill(&mut it.seen, it.tags.len()));
         let operations = self.operations.iter_mut().flat_map(|it| &mut it.operation);
         operations.for_each(|it| it.seen = seen.as_nanos());
     }

@@ -69,6 +69,8 @@ impl<T: Message + 'static> Encoder for Writing<T> {
     fn encode(&mut self, mut message: T, out: &mut EncodeBuf) -> Result<(), Status> {
         if let Some(answers) = (&mut message as &mut dyn Any).downcast_mut() {
             columns::put_usual(answers, out);
+        } else if let Some(batch) = (&mut message as &mut dyn Any).downcast_mut() {
+            columns::put_items(batch, out);
         }
         message.encode(out).map_err(|error| Status::internal(error.to_string()))
     }

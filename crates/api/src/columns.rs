@@ -149,6 +149,58 @@ pub fn put_usual(answers: &mut pb::Answers, out: &mut impl BufMut) {
     }
 }
 
+/// The same for a batch's transfers and reads.
+pub fn put_items(batch: &mut pb::Batch, out: &mut impl BufMut) {
+    if let Some(mut it) = batch.transfers.take() {
+        let is_small = it.is_small();
+        put_nested(1, out, |bytes| {
+            for (field, column) in [
+                (1, &mut it.tags),
+                (2, &mut it.id_high),
+                (3, &mut it.id_low),
+                (4, &mut it.owners),
+                (6, &mut it.wallets),
+            ] {
+                move_words(field, column, u64::to_le_bytes, bytes);
+            }
+            move_words(7, &mut it.changes, i64::to_le_bytes, bytes);
+            move_words(11, &mut it.seen, i64::to_le_bytes, bytes);
+            move_varints(5, &mut it.leg_counts, bytes);
+            move_varints(10, &mut it.millis_left, bytes);
+            it.encode_raw(bytes);
+        });
+        is_small.then(|| it.keep());
+    }
+    if let Some(mut it) = batch.reads.take() {
+        let is_small = it.is_small();
+        put_nested(2, out, |bytes| {
+            move_words(1, &mut it.tags, u64::to_le_bytes, bytes);
+            move_words(3, &mut it.wallets, u64::to_le_bytes, bytes);
+            move_words(7, &mut it.seen, i64::to_le_bytes, bytes);
+            move_varints(2, &mut it.wallet_counts, bytes);
+            move_varints(6, &mut it.millis_left, bytes);
+            it.encode_raw(bytes);
+        });
+        is_small.then(|| it.keep());
+    }
+}
+
+#[inline(always)]
+fn move_words<T: Copy>(
+    field: u32,
+    column: &mut Vec<T>,
+    bytes: impl Fn(T) -> [u8; 8],
+    out: &mut Vec<u8>,
+) {
+    put_words(field, column, bytes, out);
+    column.clear();
+}
+
+fn move_varints(field: u32, column: &mut Vec<u32>, out: &mut Vec<u8>) {
+    put_varints(field, column, out);
+    column.clear();
+}
+
 fn put_nested(field: u32, out: &mut impl BufMut, put: impl FnOnce(&mut Vec<u8>)) {
     thread_local!(static BYTES: RefCell<Vec<u8>> = const { RefCell::new(vec![]) });
     BYTES.with_borrow_mut(|bytes| {
@@ -157,14 +209,18 @@ fn put_nested(field: u32, out: &mut impl BufMut, put: impl FnOnce(&mut Vec<u8>))
         encode_varint(bytes.len() as u64, out);
         out.put_slice(bytes);
         bytes.clear();
+        bytes.shrink_to(crate::MESSAGE_BYTES_FULL);
     })
 }
 
 #[inline(always)]
 fn put_varints(field: u32, column: &[u32], out: &mut Vec<u8>) {
-    match column.iter().fold(0, |all, it| all | it) < 0x80 {
-        true => put_words(field, column, |it| [it as u8], out),
-        false => prost::encoding::uint32::encode_packed(field, column, out),
+    if column.iter().all(|&it| it < 0x80) {
+        put_words(field, column, |it| [it as u8], out)
+    } else if column.iter().all(|it| (0x80..0x4000).contains(it)) {
+        put_words(field, column, |it| [it as u8 | 0x80, (it >> 7) as u8], out)
+    } else {
+        prost::encoding::uint32::encode_packed(field, column, out)
     }
 }
 
@@ -175,6 +231,9 @@ fn put_words<T: Copy, const N: usize>(
     bytes: impl Fn(T) -> [u8; N],
     out: &mut Vec<u8>,
 ) {
+    if column.is_empty() {
+        return;
+    }
     encode_key(field, WireType::LengthDelimited, out);
     encode_varint((N * column.len()) as u64, out);
     let start = out.len();
@@ -212,7 +271,7 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_is_read_as_the_library_reads_it() {
+    fn a_batch_is_written_and_read_as_the_library_does() {
         let mut batch = pb::Batch { ping: true, sent_micros: 7, ..Default::default() };
         for tag in 0..6 {
             let legs =
@@ -231,6 +290,13 @@ mod tests {
         }
         batch.set_seen(Timestamp::from_nanos(1 << 60));
         is_read_as_by_the_library::<pb::Batch>(&batch.encode_to_vec());
+        for millis in [[0x7f, 1], [0x80, 0x3fff], [0x80, 0x4000], [0x7f, 0x80]] {
+            batch.reads.as_mut().unwrap().millis_left = millis.into();
+            let (mut rest, mut bytes) = (batch.clone(), vec![]);
+            put_items(&mut rest, &mut bytes);
+            rest.encode(&mut bytes).unwrap();
+            assert_eq!(pb::Batch::decode(&bytes[..]).as_ref(), Ok(&batch));
+        }
     }
 
     #[test]

@@ -105,7 +105,11 @@ impl Routes {
                 return Some(node);
             }
         }
-        replicas().chain(rotated(&self.active, group)).find(|&node| usable(node))
+        // Nearly every item ends here, and the order of the others takes several divisions.
+        if usable(self.leaders[group].0) {
+            return Some(self.leaders[group].0);
+        }
+        replicas().skip(1).chain(rotated(&self.active, group)).find(|&node| usable(node))
     }
 
     /// For when no node is usable: each `round` tries another.

@@ -41,7 +41,9 @@ impl Customers {
     /// Ranks start at 0, and wrap around.
     pub fn ranked(&self, rank: u64) -> WalletId {
         let place = u128::from(rank) * u128::from(self.stride) + u128::from(self.offset);
-        self.first + (place % u128::from(self.count)) as u64
+        // The narrow division is several times quicker.
+        let narrow = u64::try_from(place).map(|it| it % self.count);
+        self.first + narrow.unwrap_or_else(|_| (place % u128::from(self.count)) as u64)
     }
 
     /// Draws until one fits, so those that fit keep their relative weights.

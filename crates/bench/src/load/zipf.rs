@@ -39,10 +39,17 @@ impl Zipf {
             let rank = random.random_range(band.clone());
             let (ratio, lot) = (band.start as f64 / rank as f64, random.random::<f64>());
             // The power is no less than the ratio.
-            if lot < ratio || lot < ratio.powf(self.exponent) {
+            if lot < ratio || lot < self.power_of(ratio) {
                 return rank;
             }
         }
+    }
+
+    /// Inlined, it would be worked out for every draw, and not for one in a hundred.
+    #[cold]
+    #[inline(never)]
+    fn power_of(&self, ratio: f64) -> f64 {
+        ratio.powf(self.exponent)
     }
 }
 

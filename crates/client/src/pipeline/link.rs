@@ -70,8 +70,6 @@ pub struct Link {
     /// Sent, oldest first.
     pub flying: VecDeque<Try>,
     pub sent_at: Monotonic,
-    /// Its transfers and reads, as a guess at the next.
-    pub last_batch: (usize, usize),
     pub routes_asked_at: Monotonic,
     /// It has said that any other node would answer sooner.
     pub is_sick: bool,

@@ -298,7 +298,7 @@ impl<T> Dispatcher<T> {
         }
         while !link.queued.is_empty() && wires.has_room(node) {
             link.sending(now);
-            let mut batch = pb::Batch::with_room(link.last_batch);
+            let mut batch = pb::Batch::default();
             while !batch.is_full()
                 && let Some(next) = link.queued.pop_front()
             {
@@ -319,7 +319,6 @@ impl<T> Dispatcher<T> {
                 link.flying.push_back(next);
             }
             self.seen.get().inspect(|&seen| batch.set_seen(seen));
-            link.last_batch = batch.counts();
             batch.sent_micros = (now - Monotonic::ZERO).as_micros() as u64;
             wires.send(node, batch);
         }
