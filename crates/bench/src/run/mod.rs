@@ -41,6 +41,7 @@ use crate::now;
 const REQUESTS_PER_SENDER_S: f64 = 300_000.0;
 /// The same in unary calls.
 const CALLS_PER_SENDER_S: f64 = 10_000.0;
+const CALLERS_PER_SENDER: usize = 24;
 /// Requests are held for this long an outage before any is shed, memory permitting.
 const BACKLOG_SECONDS: f64 = 10.0;
 const BACKLOG_MIN: usize = 1 << 16;
@@ -160,6 +161,10 @@ impl Config {
     fn senders_and_options(&self, parts: u32) -> (u32, Options) {
         let rate = self.load.requests_per_s() / f64::from(parts);
         let needed = match self.callers {
+            // More threads would spend their time in waking, and each wait counts in a closed loop.
+            Some(Callers { count, is_closed_loop: true }) => {
+                (count as usize).div_ceil(CALLERS_PER_SENDER).min(cores().div_ceil(4)) as f64
+            }
             Some(_) => (rate / CALLS_PER_SENDER_S).ceil().min(cores().div_ceil(2) as f64),
             None => (rate / REQUESTS_PER_SENDER_S).ceil(),
         };
