@@ -113,6 +113,11 @@ impl<H: Head> Server<H> {
         Ok(std::mem::take(&mut self.streams.events))
     }
 
+    /// The calls that have begun, and whose responses have not all been sent.
+    pub fn open_streams(&self) -> usize {
+        self.streams.open.len()
+    }
+
     pub fn received(&self) -> Received {
         self.streams.received
     }

@@ -73,6 +73,7 @@ impl Calls {
             (request, call.deadline.left(), desk)
         {
             state.http.stop_reading(id);
+            let overlaps = state.http.open_streams() > 1;
             drop(state);
             let (lanes, token, charge) = (&self.gate.api.meters.lanes, call.permit.id, call.charge);
             match door::enter(lanes, Instant::now(), method.kind(), token) {
@@ -81,7 +82,7 @@ impl Calls {
                     desk.leave(
                         request,
                         millis_left,
-                        Waiting { method, token, pass, respond, charge },
+                        Waiting { method, token, pass, overlaps, respond, charge },
                     );
                 }
                 Err(why) => self.session.refuse_for_overload(id, why, lanes.are_best_avoided()),

@@ -11,6 +11,7 @@ mod admin;
 mod answering;
 mod bodies;
 mod calls;
+mod company;
 mod connection;
 mod deadline;
 mod dealer;
@@ -55,6 +56,7 @@ use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 pub use access::Access;
+use company::Company;
 use gate::check_room;
 use meters::Meters;
 use unary::Desk;
@@ -92,11 +94,13 @@ pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Resul
     let acceptor = spawn_runtime("api-accept".into(), Default::default)?;
     let mark = |thread: &Handle| drop(thread.spawn(async { SERVES_CALLERS.set(true) }));
     let under_way = Arc::default();
-    let payers = (0..node.lanes.count().max(2)).map(|number| {
+    let threads = node.lanes.count().max(2);
+    let payers = (0..threads).map(|number| {
         let thread =
             spawn_for_callers(format!("api-{number}"), &node.lanes.period).inspect(mark)?;
-        let desk = Desk::open(&thread, node.lanes.clone(), Arc::clone(&under_way));
-        anyhow::Ok((Arc::new(thread), desk))
+        let (thread, company) = (Arc::new(thread), Company::new(node.lanes.count(), threads));
+        let desk = Desk::open(&thread, company, node.lanes.clone(), Arc::clone(&under_way));
+        anyhow::Ok((thread, desk))
     });
     let (payers_threads, period) = (payers.collect::<Result<_, _>>()?, node.lanes.period.clone());
     let auditors =

@@ -7,9 +7,9 @@
 //! Anything else, such as a message that is malformed, limited or long, is left to
 //! [`ledger`](super::ledger), which gives the same answers.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use bytes::BufMut;
@@ -26,6 +26,7 @@ use tonic::Status;
 
 use super::access::Permit;
 use super::bodies::PREFIX_BYTES;
+use super::company::Company;
 use super::door::{self, Kind, Pass};
 use super::exchange::Mailbox;
 use super::ledger::{balances_reply, transfer_reply};
@@ -37,9 +38,6 @@ use crate::port::{Charge, TokenId};
 
 /// The bytes of a call are decoded here only up to this many.
 pub const BYTES_MAX: usize = 512;
-/// A caller that waits for its answer sends nothing more, so waiting for company only slows a few
-/// of them down. Calls count towards a node's period when it has more under way than this.
-const FEW_CALLS: usize = 128;
 
 #[derive(Clone, Copy)]
 pub enum Method {
@@ -111,6 +109,8 @@ pub struct Waiting {
     pub method: Method,
     pub token: TokenId,
     pub pass: Pass,
+    /// Its connection had another call under way.
+    pub overlaps: bool,
     pub respond: Respond,
     pub charge: Charge,
 }
@@ -125,10 +125,15 @@ pub enum Respond {
 pub struct Desk(mpsc::UnboundedSender<(Decoded, u32, Waiting)>);
 
 impl Desk {
-    /// All the desks of a node share `under_way`.
-    pub fn open(thread: &Handle, lanes: Arc<Lanes>, under_way: Arc<AtomicUsize>) -> Self {
+    /// All the desks of a node share `under_way`. Each connection of the thread has a clone of `thread`.
+    pub fn open(
+        thread: &Arc<Handle>,
+        company: Company,
+        lanes: Arc<Lanes>,
+        under_way: Arc<AtomicUsize>,
+    ) -> Self {
         let (desk, calls) = mpsc::unbounded_channel();
-        thread.spawn(serve(calls, lanes, under_way));
+        thread.spawn(serve(calls, (Arc::downgrade(thread), company), lanes, under_way));
         Self(desk)
     }
 
@@ -142,6 +147,7 @@ impl Desk {
 /// every connection that was ready with it has left its calls too.
 async fn serve(
     mut calls: mpsc::UnboundedReceiver<(Decoded, u32, Waiting)>,
+    (thread, mut company): (Weak<Handle>, Company),
     lanes: Arc<Lanes>,
     under_way: Arc<AtomicUsize>,
 ) {
@@ -150,7 +156,9 @@ async fn serve(
     loop {
         tokio::select! {
             1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
-                let are_many = under_way.fetch_add(came.len(), Relaxed) + came.len() > FEW_CALLS;
+                came.iter().for_each(|it| company.note_call(it.2.overlaps));
+                let all = under_way.fetch_add(came.len(), Relaxed) + came.len();
+                let are_many = company.is_expected(all, thread.strong_count());
                 let lane_for = lanes.dealer();
                 came.sort_by_key(|it| it.2.token);
                 while let Some(token) = came.last().map(|it| it.2.token) {

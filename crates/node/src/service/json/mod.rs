@@ -121,8 +121,15 @@ impl Call {
                 door::enter(&gate.api.meters.lanes, Instant::now(), method.kind(), permit.id);
             let pass = entered.map_err(Failure::from)?;
             let (task, reply) = oneshot::channel();
-            let waiting =
-                Waiting { method, token: permit.id, pass, respond: Respond::Task(task), charge };
+            // Its caller may have other connections, so nothing shows that it waits for its answers.
+            let waiting = Waiting {
+                method,
+                token: permit.id,
+                pass,
+                overlaps: true,
+                respond: Respond::Task(task),
+                charge,
+            };
             desk.leave(request, millis_left, waiting);
             let reply = reply.await.map_err(|_| Failure::Unknown)??;
             return Ok(whole(&gate, route.answer(&reply[PREFIX_BYTES..])));
