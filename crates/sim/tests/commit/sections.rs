@@ -1,7 +1,7 @@
 //! A transfer ends the same way whether it stays in its section or is unpacked.
 
 use meridian_model::*;
-use meridian_sim::Violation;
+use meridian_sim::{Cut, Fault, Violation};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -156,5 +156,26 @@ fn a_short_row_whose_money_comes_while_it_waits_is_paid() -> Ending {
     assert_eq!([credit, debit].map(|it| story.verdict(it)), [Verdict::Confirmed; 2]);
     assert_eq!((story.count("short_rows"), story.count("hopes_met")), (1, 1));
     assert_eq!(story.balances(&[alice, bob, dave]), [2, 9, 89]);
+    Ok(())
+}
+
+#[test]
+fn a_row_whose_answer_is_lost_is_sent_again_without_the_others_and_stays_packed() -> Ending {
+    let mut story = story_with(0, 1)?;
+    let ([alice], [bob], [carol]) = (story.open(0, [100]), story.open(1, [0]), story.open(2, [0]));
+    let [owner, front, slow] = [0, 1, 2].map(|group| story.nodes(group)[0]);
+    assert!(story.pays(&[(alice, -1), (bob, 1)]) && story.pays(&[(alice, -1), (carol, 1)]));
+    story.wait(SECOND)?;
+    let counts = |story: &Story| ["calls_unpacked", "replays"].map(|it| story.count(it));
+    let [unpacked, replays] = counts(&story);
+    story.delay(slow, owner, MOMENT * 10);
+    let calls = [bob, carol, bob].map(|payee| story.send_by(front, &[(alice, -1), (payee, 1)]));
+    assert_eq!([calls[0], calls[2]].map(|it| story.verdict(it)), [Verdict::Confirmed; 2]);
+    assert!(story.world.calls()[calls[1]].end.is_none(), "its vote is still held up");
+    let cut = Cut { from: vec![owner], to: vec![front], delays: false };
+    story.world.inject(Fault::Cut { cut, length: MOMENT * 14 });
+    assert_eq!(story.verdict(calls[1]), Verdict::Confirmed);
+    assert_eq!(counts(&story), [unpacked, replays + 1]);
+    assert_eq!(story.balances(&[alice, bob, carol]), [95, 3, 2]);
     Ok(())
 }
