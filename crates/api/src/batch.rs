@@ -195,8 +195,13 @@ impl pb::Batch {
             let operation = operation.unwrap_or_default();
             let conditions =
                 Conditions { millis_left, seen: Timestamp::from_nanos(operation.seen) };
-            let transfer = Transfer::try_from(operation).map_err(Invalid::from);
-            items.other(tag, transfer.map(Request::Transfer), conditions);
+            let request =
+                Transfer::try_from(operation).map(Request::Transfer).map_err(Invalid::from);
+            // A plain transfer comes this way if it has keys or metadata.
+            match request.as_ref().ok().and_then(SmallRequest::of) {
+                Some(small) => items.small(tag, small, conditions),
+                None => items.other(tag, request, conditions),
+            }
         }
         Ok(())
     }
