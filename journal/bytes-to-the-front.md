@@ -37,6 +37,16 @@ These are the parts, in ns, from one pair of clusters that ran side by side at 1
 | Replies as words | handing over, and packing | 185 | 145 |
 | Kept columns | the allocator on the API thread | 108 | 69 |
 
+## A section that is partly answered
+Such a section was unpacked whenever a sweep looked at it, which is after 100 ms or at any change of any route. On 18 machines in three regions that unpacked 23% of all transfers, and a hot group's new leader got each of them singly.
+Its unanswered rows now stay packed, and are sent again as a smaller section when they are due. A story checks that. The gain across regions has not been measured.
+
+## The load generator
+It took 4.3 µs for a transfer and its read, of which 1.4 were the kernel's, and no function had 7%. A power was worked out for every draw of a rank, because the compiler had moved it in front of the test that should spare it (0.10 µs).
+The client wrote a batch's columns a number at a time (0.08), allocated them anew (0.07), and ordered a group's followers for every item (0.03). Those are gone.
+
+Sending fewer and larger batches would save more, at both ends. It was left alone, since it would change the load by which the nodes are measured.
+
 ## Wrong guesses
 - *The API's cost is for each row.* Most is for each message and each wake-up, after which the thread finds its code and its data cold. No function has a tenth of it.
 - *Admission needs one record for a batch.* Deciding and finishing take 29 ns for two rows, since their state stays in the nearest cache. So they still go by the row, and the rules of overload did not change.

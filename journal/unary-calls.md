@@ -50,6 +50,32 @@ A rate cannot tell these callers from a stream of the same size, and a higher th
 So unary calls count towards the period only while a node has more than 128 under way, which is where the table turns. It costs an open loop of unary calls some CPU: 3.1 cores against 2.85 at 10,000/s.
 The simulator has no unary callers, so it does not run this.
 
+## A few hundred callers: a period costs them a quarter
+1,000 callers waited exactly two periods of 3 ms, with two thirds of the cores idle. These are single runs of 3 s on a quiet machine of 32 cores, with 3 lanes and 9 groups. The period was capped by a switch.
+
+| longest period | calls a second, with 16 generator threads | with 8 | the nodes' cores, with 8 |
+|---|---|---|---|
+| as it was, 3 ms | 148,600 | 165,600 | 7.0 |
+| 1.5 ms | 177,300 | 196,000 | 12.5 |
+| 0.75 ms | 169,500 | 226,200 | 16.8 |
+| none | 168,400 | 218,900 | 17.5 |
+
+**A third more calls cost two and a half times the CPU.** Callers that wait can get it no other way, so it is spent on them alone (`node/src/service/company.rs`).
+A connection that has two calls under way shows a caller that does not wait, and such a load is batched as before. So is a crowd of over 144 connections for each lane, which leaves no cores to spare, and so are calls in JSON.
+No period at all was kept, since it needs no new rule in the lanes and differs from 0.75 ms by less than two runs do.
+
+The generator's threads mattered too, since each of their wake-ups is part of a caller's wait. 64 callers made 27,700 calls a second on 16 threads and 30,900 on 3. A closed loop now has a thread for 24 callers, on at most a quarter of the cores.
+**That is the generator's gain, and not the nodes'.**
+
+| also tried | result |
+|---|---|
+| One lane and 3 groups, with 3 API threads | 222,300 on 12.8 cores with no period, and 210,000 on 9.8 with 1.5 ms. 64 callers made 34,600. So fewer groups suit unary callers, but they carry only half the batched load |
+| Two API threads for 1,000 callers | 201,100, against 226,200 with three |
+| Four | 151,800, but the host was busy in that run |
+| Two API threads for 64 callers | 32,600, against 34,600 with one |
+
+45,000 a second from 64 callers needs a latency of 1.4 ms, which is what one caller alone had on that machine. So that is a matter of wake-ups and syncs, and not of what a call costs.
+
 ## One caller: ten wake-ups and a sync
 This is one transfer from a trace of system calls, sent to a node that did not lead its owner's group, in µs. Tracing slows it a little.
 
