@@ -1,5 +1,6 @@
 """The `meridian` commands behind the words of a driver, so that they can be timed alike."""
 
+import json
 import time
 from pathlib import Path
 
@@ -59,6 +60,16 @@ class Commands:
                 return f"statement {wallet} --newest {count}"
             case ["feed", index, parts, until]:
                 return f"feed --part {index}/{parts} --until {until}"
+            case ["named", wallet_class, *names]:
+                return f"open --balance 100 --class {wallet_class} --name {' --name '.join(names)}"
+            case ["resolve", *names]:
+                return f"wallet show @{' @'.join(names)}"
+            case ["labelled", count, keys, entry, "pay", id, _, *legs]:
+                labels = json.dumps(keys.split(",")), json.dumps(dict([entry.split("=")]))
+                ids = range(int(id), int(id) + int(count))
+                rows = (";".join([str(it), " ".join(legs), *labels]) + "\n" for it in ids)
+                self._file.write_text("id;legs;keys;metadata\n" + "".join(rows))
+                return f"import --any-order {self._file}"
             case ["every"]:
                 return "audit --balances"
         return " ".join(words)

@@ -40,6 +40,15 @@ def main() -> None:
         used.append(next(ids))
         return used[-1]
 
+    named: list[int] = []
+    keys: list[int] = []
+
+    def names(first: int) -> str:
+        return " ".join(map(str, range(first, first + 10_000)))
+
+    def keyed(count: int) -> str:
+        return f"labelled {count} {remembered(keys)} till=7 pay {keys[-1]} - 5:-1 6:1"
+
     # The reads come first, while the ledger has the size that their names give.
     calls: list[tuple[str, Callable[[], str], int]] = [
         ("now", lambda: "now", 300),
@@ -76,6 +85,14 @@ def main() -> None:
         ("terms of 10,000 wallets", lambda: f"wallets {many_wallets}", 9),
         ("open 1 wallet", lambda: opening(1), 30),
         ("open 100,000 wallets", lambda: opening(ROWS), 3),
+        ("open 1 name", lambda: f"named customer {next(ids)}", 100),
+        ("open 10,000 names", lambda: f"named customer {names(remembered(named))}", 3),
+        ("resolve 1 name", lambda: f"resolve {named[0]}", 100),
+        ("resolve 10,000 names", lambda: f"resolve {names(named[0])}", 3),
+        ("transfer with a key", lambda: keyed(1), 100),
+        ("find 1 operation", lambda: f"find {keys[0]}", 100),
+        ("100,000 transfers with keys", lambda: keyed(ROWS), 3),
+        ("find 100,000 operations", lambda: f"find {keys[-1]}", 3),
     ]
     with tempfile.TemporaryDirectory() as folder, local_cluster(Path(folder)) as cluster:
         drivers: list[Driver | Commands] = [cluster.driver(name) for name in CLIENTS]

@@ -3,6 +3,7 @@
 import sys
 import time
 from collections.abc import Iterator
+from dataclasses import astuple, replace
 from datetime import timedelta
 
 import meridian
@@ -41,6 +42,8 @@ def operation(command: str, id: int, first: str, rest: list[str]) -> meridian.Op
         return meridian.Amendment(id, int(first), debit_limit=debits)
     parts = [leg.split(":") for leg in rest]
     legs = {int(leg[0]): int(leg[1]) for leg in parts}
+    if command == "pay":
+        return meridian.Transfer(id, legs)
     if command == "hold":
         return meridian.Hold(id, legs, timedelta(seconds=int(first)))
     if command == "until":
@@ -61,6 +64,13 @@ def applied(client: meridian.Client, operation: meridian.Operation) -> Line:
     return result_line(outcome) if outcome else ("declined", outcome.reason)
 
 
+def match_line(found: meridian.Lookup) -> Line:
+    assert found.transfer is not None
+    it, state = found.transfer, "confirmed" if found else "declined"
+    entries = sorted(map("=".join, (it.metadata or {}).items()))
+    return state, it.id, ",".join(it.keys), ",".join(entries)
+
+
 def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
     match words:
         case ["now"]:
@@ -78,6 +88,22 @@ def run(client: meridian.Client, words: list[str]) -> Iterator[Line]:
                 for i in range(int(copies))
             )
             yield from map(result_line, client.transfer_many(operations))
+        case ["labelled", copies, keys, entries, command, id, first, *rest]:
+            metadata = dict(entry.split("=") for entry in entries.split(","))
+            bare = (operation(command, int(id) + i, first, rest) for i in range(int(copies)))
+            labelled = (replace(it, keys=keys.split(","), metadata=metadata) for it in bare)
+            yield from map(result_line, client.transfer_many(labelled))
+        case ["find", key]:
+            matches = client.find(key)
+            yield from map(match_line, matches.operations)
+            yield (matches.timestamp,)
+        case ["named", wallet_class, *names]:
+            opened = client.open_named(names, "EUR", 100, wallet_class=wallet_class)
+            yield from ((opened[name],) for name in names)
+        case ["resolve", *names]:
+            yield from map(astuple, client.resolve(names).values())
+        case ["names", *asked]:
+            yield from map(astuple, client.names_of(map(int, asked)).values())
         case ["details", owner, id]:
             found = client.lookup(int(owner), int(id))
             if details := found.details:

@@ -164,6 +164,38 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
             });
             lines = stream::iter(copies).buffered(4_096).map(result_line).collect().await;
         }
+        ["labelled", count, keys, entries, command, id, first, ref rest @ ..] => {
+            let entries = entries.split(',').filter_map(|entry| entry.split_once('='));
+            let memo = &Memo::new("", keys.split(','), entries)?;
+            let copies = (0..parse(count)).map(|i: u128| async move {
+                let bare = operation(command, parse::<u128>(id) + i, first, rest)?;
+                client.transfer(Transfer { memo: memo.clone(), ..bare }).await
+            });
+            lines = stream::iter(copies).buffered(4_096).map(result_line).collect().await;
+        }
+        ["find", key] => {
+            let line = |(Transfer { identity, memo, .. }, outcome): (Transfer, Outcome)| {
+                let state = if outcome.reason.is_none() { "confirmed" } else { "declined" };
+                let entries = memo.metadata().map(|(name, value)| format!("{name}={value}"));
+                let (keys, entries) = (Vec::from_iter(memo.keys()), Vec::from_iter(entries));
+                format!("{state} {} {} {}", { identity.id }, keys.join(","), entries.join(","))
+            };
+            let each = |found: Vec<_>| lines.extend(found.into_iter().map(line));
+            let timestamp = client.find(key, ReadAt::Strong, each).await?;
+            lines.push(timestamp.to_string());
+        }
+        ["named", class, ref names @ ..] => {
+            let terms = Terms { currency: parse("EUR"), opening_balance: 100, overdraft_limit: 0 };
+            let (wallets, _) = client.open_named(terms, names, class).await?;
+            lines.extend(wallets.iter().map(WalletId::to_string));
+        }
+        [command @ ("resolve" | "names"), ref asked @ ..] => {
+            let named = match command {
+                "resolve" => client.resolve(asked).await?,
+                _ => client.names_of(&Vec::from_iter(asked.iter().map(|it| parse(it)))).await?,
+            };
+            lines.extend(named.iter().map(|it| format!("{} {} {}", it.wallet, it.name, it.class)));
+        }
         ["details", owner, id] => {
             lines = details(client, Identity { owner: parse(owner), id: parse(id) }).await?
         }

@@ -10,6 +10,8 @@ import (
 	"log"
 	"math/big"
 	"os"
+	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -86,7 +88,9 @@ func operation(command string, own meridian.ID, first string, rest []string) mer
 		legs = append(legs, meridian.Leg{Wallet: unsigned(parts[0]), Change: signed(parts[1])})
 		currencies[unsigned(parts[0])] = parts[2]
 	}
-	if command == "hold" {
+	if command == "pay" {
+		return meridian.Transfer{ID: own, Legs: legs}
+	} else if command == "hold" {
 		return meridian.Hold{ID: own, Legs: legs, ExpiresAfter: time.Duration(signed(first)) * time.Second}
 	} else if command == "until" {
 		return meridian.Transfer{ID: own, Legs: legs, Currencies: currencies, ValidUntil: meridian.Timestamp(signed(first))}
@@ -108,6 +112,27 @@ func applied(ctx context.Context, client *meridian.Client, operation meridian.Op
 		return []any{"declined", declined.Reason}
 	}
 	return resultLine(at, err)
+}
+
+// labelled sets the two fields that every kind of operation has.
+func labelled(bare meridian.Operation, keys, entries string) meridian.Operation {
+	metadata := map[string]string{}
+	for entry := range strings.SplitSeq(entries, ",") {
+		name, value, _ := strings.Cut(entry, "=")
+		metadata[name] = value
+	}
+	copied := reflect.New(reflect.TypeOf(bare)).Elem()
+	copied.Set(reflect.ValueOf(bare))
+	copied.FieldByName("Keys").Set(reflect.ValueOf(strings.Split(keys, ",")))
+	copied.FieldByName("Metadata").Set(reflect.ValueOf(metadata))
+	return copied.Interface().(meridian.Operation)
+}
+
+func nameLines[K comparable](named map[K]meridian.NamedWallet, err error) (lines [][]any, _ error) {
+	for _, it := range named {
+		lines = append(lines, []any{it.Wallet, it.Name, it.Class})
+	}
+	return lines, err
 }
 
 func run(ctx context.Context, client *meridian.Client, command string, args []string) (lines [][]any, err error) {
@@ -138,6 +163,40 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 		for _, result := range client.ApplyMany(ctx, operations) {
 			lines = append(lines, resultLine(result.Timestamp, result.Err))
 		}
+	case "labelled":
+		var operations []meridian.Operation
+		for i := range unsigned(args[0]) {
+			bare := operation(args[3], meridian.IDOf(unsigned(args[4])+i), args[5], args[6:])
+			operations = append(operations, labelled(bare, args[1], args[2]))
+		}
+		for _, result := range client.ApplyMany(ctx, operations) {
+			lines = append(lines, resultLine(result.Timestamp, result.Err))
+		}
+	case "find":
+		found, at, err := client.Find(ctx, args[0], meridian.Strong())
+		for _, it := range found {
+			var entries []string
+			for name, value := range it.Transfer.Metadata {
+				entries = append(entries, name+"="+value)
+			}
+			slices.Sort(entries)
+			lines = append(lines, []any{it.State, it.Transfer.ID, strings.Join(it.Transfer.Keys, ","), strings.Join(entries, ",")})
+		}
+		return append(lines, []any{at}), err
+	case "named":
+		wallets, err := client.OpenNamed(ctx, meridian.Terms{Currency: "EUR", Balance: 100}, args[0], args[1:]...)
+		for _, wallet := range wallets {
+			lines = append(lines, []any{wallet})
+		}
+		return lines, err
+	case "resolve":
+		return nameLines(client.Resolve(ctx, args...))
+	case "names":
+		var wallets []uint64
+		for _, wallet := range args {
+			wallets = append(wallets, unsigned(wallet))
+		}
+		return nameLines(client.NamesOf(ctx, wallets...))
 	case "details":
 		found, err := client.Lookup(ctx, unsigned(args[0]), id(args[1]))
 		if found.Details == nil {

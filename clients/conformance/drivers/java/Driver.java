@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.io.PrintStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -20,6 +22,7 @@ import meridian.client.Answers.Found;
 import meridian.client.Client;
 import meridian.client.Event;
 import meridian.client.FeedQuery;
+import meridian.client.Labels;
 import meridian.client.Leg;
 import meridian.client.MeridianException;
 import meridian.client.Operation;
@@ -88,6 +91,7 @@ public final class Driver {
       case "window" ->
           Operation.setDebitLimit(
               id, parseUnsignedLong(first), rest.stream().findFirst().map(it -> debitLimit(rest)));
+      case "pay" -> Operation.of(Transfer.of(id, legs.toList()));
       case "hold" ->
           Operation.hold(Transfer.of(id, legs.toList()), Duration.ofSeconds(parseLong(first)));
       case "until" ->
@@ -145,6 +149,20 @@ public final class Driver {
         : found instanceof Found.Nothing ? "nothing" : "pending";
   }
 
+  private static String matchLine(Found found) {
+    var it =
+        found instanceof Found.Confirmed paid
+            ? paid.transfer()
+            : ((Found.Declined) found).transfer();
+    var entries =
+        it.labels().metadata().entrySet().stream().map(Object::toString).sorted().toList();
+    String labels = String.join(",", it.labels().keys()) + " " + String.join(",", entries);
+    return (found instanceof Found.Confirmed ? "confirmed " : "declined ")
+        + number(it.id())
+        + " "
+        + labels;
+  }
+
   private static Period period(List<String> words, int at) {
     return words.size() > at ? Period.ALL.after(words.get(at)) : Period.ALL;
   }
@@ -195,6 +213,39 @@ public final class Driver {
           operations.add(operation(words.get(2), id, first, words.subList(5, words.size())));
         }
         client.applyMany(operations).forEach(result -> lines.add(resultLine(result)));
+      }
+      case "labelled" -> {
+        var metadata = new HashMap<String, String>();
+        for (String entry : words.get(3).split(",")) {
+          metadata.put(entry.split("=")[0], entry.split("=")[1]);
+        }
+        var labels = new Labels(List.of(words.get(2).split(",")), metadata);
+        var operations = new ArrayList<Operation>();
+        for (long i = 0, count = parseLong(words.get(1)); i < count; i++) {
+          var id = new UUID(0, parseLong(words.get(5)) + i);
+          var rest = words.subList(7, words.size());
+          operations.add(operation(words.get(4), id, words.get(6), rest).withLabels(labels));
+        }
+        client.applyMany(operations).forEach(result -> lines.add(resultLine(result)));
+      }
+      case "find" -> {
+        var matches = client.find(words.get(1), ReadAt.STRONG).join();
+        matches.operations().forEach(it -> lines.add(matchLine(it)));
+        lines.add("" + nanos(matches.time()));
+      }
+      case "named" -> {
+        var opened = client.openNamed(words.subList(2, words.size()), words.get(1), "EUR", 100, 0);
+        opened.join().forEach(wallet -> lines.add("" + wallet));
+      }
+      case "resolve", "names" -> {
+        var asked = words.subList(1, words.size());
+        var named =
+            words.get(0).equals("resolve")
+                ? client.resolve(asked)
+                : client.namesOf(asked.stream().map(Long::parseUnsignedLong).toList());
+        named
+            .join()
+            .forEach(it -> lines.add(it.wallet() + " " + it.name() + " " + it.walletClass()));
       }
       case "details" -> {
         var found = client.lookup(parseUnsignedLong(words.get(1)), id(words.get(2))).join();
@@ -322,6 +373,7 @@ public final class Driver {
             .credentials(Path.of(arguments[1]), arguments[2])
             .timeout(Duration.ofMillis(parseLong(arguments[3])));
     var commands = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    var out = new PrintStream(System.out, true, UTF_8);
     try (var client = new Client(options)) {
       for (String command; (command = commands.readLine()) != null; ) {
         long began = System.nanoTime();
@@ -332,7 +384,7 @@ public final class Driver {
           lines.add(errorLine(error));
         }
         lines.add("end " + (System.nanoTime() - began) / 1000);
-        System.out.println(String.join("\n", lines));
+        out.println(String.join("\n", lines));
       }
     }
   }

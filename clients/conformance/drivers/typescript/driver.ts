@@ -41,6 +41,7 @@ function operationOf(command: string, id: bigint, first: string, rest: string[])
     return change;
   }
   const legs = rest.map(legOf);
+  if (command === "pay") return { id, legs };
   if (command === "hold") return { kind: "hold", id, legs, expiresAfterNanos: BigInt(first) * 10n ** 9n };
   if (command === "until") return { id, legs, validUntil: BigInt(first) };
   const [owner = 0n, number = 0n] = first.split(":").map(BigInt);
@@ -95,6 +96,33 @@ async function run([command = "", ...words]: string[]): Promise<Line[]> {
         operationOf(word(1), id + BigInt(i), `${owner}${first + BigInt(i)}`, words.slice(4)),
       );
       return (await client.applyMany(copies)).map(resultLine);
+    }
+    case "labelled": {
+      const entries = word(2).split(",");
+      const metadata = Object.fromEntries(entries.map((it) => it.split("=") as [string, string]));
+      const copies = Array.from({ length: Number(word(0)) }, (_, i) => ({
+        ...operationOf(word(3), number(4) + BigInt(i), word(5), words.slice(6)),
+        keys: word(1).split(","),
+        metadata,
+      }));
+      return (await client.applyMany(copies)).map(resultLine);
+    }
+    case "find": {
+      const { timestamp, values } = await client.find(word(0));
+      const line = ({ state, operation: { id, keys, metadata } }: meridian.Decided): Line => {
+        const entries = Object.entries(metadata).map((it) => it.join("="));
+        return [state, id, keys.join(), entries.sort().join()];
+      };
+      return [...values.map(line), [timestamp]];
+    }
+    case "named": {
+      const terms = { currency: "EUR", balance: 100n, class: word(0) };
+      return (await client.openNamed(words.slice(1), terms)).map((it) => [it]);
+    }
+    case "resolve":
+    case "names": {
+      const named = await (command === "names" ? client.namesOf(numbers(0)) : client.resolve(words));
+      return [...named.values()].map((it) => [it.wallet, it.name, it.class]);
     }
     case "details": {
       const found = await client.lookup(number(0), number(1));
