@@ -12,10 +12,11 @@ mod measure;
 mod node;
 mod numbers;
 mod operate;
+mod wallet_words;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use measure::{bench, check, clock_bench};
 use operate::{drill, init, local, migrate, placement, rebalance, release, resize, resume, status};
 
@@ -167,11 +168,27 @@ fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
+fn parse() -> Cli {
+    Cli::try_parse().unwrap_or_else(|error| common::with_cluster_tip(error).exit())
+}
+
+/// See [`wallet_words`].
+fn with_names_looked_up(command: Command) -> anyhow::Result<Command> {
+    if !wallet_words::need_looking_up() {
+        return Ok(command);
+    }
+    match command {
+        Command::Token(args) => args.look_up_names()?,
+        _ => ledger::look_up_names(&Cli::command().get_matches())?,
+    }
+    Ok(parse().command)
+}
+
 fn main() -> ExitCode {
     meridian_heap::keep_freed_memory();
-    let cli = Cli::try_parse().unwrap_or_else(|error| common::with_cluster_tip(error).exit());
+    let cli = parse();
     common::start_logging(matches!(cli.command, Command::Dev(_)));
-    match run(cli.command) {
+    match with_names_looked_up(cli.command).and_then(run) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

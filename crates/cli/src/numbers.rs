@@ -26,6 +26,26 @@ pub fn ranges(word: &str) -> Result<List<RangeInclusive<u64>>, &'static str> {
     list(word, |item| range(item, |end| end.parse().ok()).ok_or("write a number, or FIRST-LAST"))
 }
 
+/// Numbers and names.
+pub fn wallets(word: &str) -> Result<List<u64>, String> {
+    if !word.contains('@') {
+        return Ok(numbers(word)?);
+    }
+    word.split(',').map(crate::wallet_words::wallet).collect::<Result<_, _>>().map(List)
+}
+
+/// Ranges and names.
+pub fn wallet_ranges(word: &str) -> Result<List<RangeInclusive<u64>>, String> {
+    if !word.contains('@') {
+        return Ok(ranges(word)?);
+    }
+    let item = |item: &str| match item.starts_with('@') {
+        true => crate::wallet_words::wallet(item).map(|it| it..=it),
+        false => Ok(ranges(item)?.0.remove(0)),
+    };
+    word.split(',').map(item).collect::<Result<_, _>>().map(List)
+}
+
 fn list<T>(
     word: &str,
     item: impl Fn(&str) -> Result<T, &'static str>,

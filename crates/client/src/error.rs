@@ -112,7 +112,9 @@ impl Cause {
             Self::Node(Failure::HalfApplied { timestamp }) => Error::HalfApplied { timestamp },
             cause if in_doubt => Error::Unknown(cause),
             Self::Node(Failure::Invalid(
-                denial @ (Invalid::DebitDenied { .. } | Invalid::NotPermitted),
+                denial @ (Invalid::DebitDenied { .. }
+                | Invalid::ReadDenied { .. }
+                | Invalid::NotPermitted),
             )) => Error::Denied(denial.to_string().into()),
             Self::Node(Failure::Invalid(invalid)) => Error::Invalid(invalid),
             Self::Denied(message) => Error::Denied(message),

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Span, Timestamp};
 
 use crate::feed::{Event, Kind};
-use crate::{Invalid, Page, Position, ReadAt, Rows, Scan, check_key};
+use crate::{Page, Position, ReadAt, Rows, Scan};
 
 /// The most rows of one answer, as [`Event::rows`] counts them. Its last event may pass that.
 pub const FOUND_ROWS_MAX: u32 = 256;
@@ -38,10 +38,9 @@ pub struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    pub fn new(key: &'a str, after: Option<Position>) -> Result<Self, Invalid> {
-        check_key(key)?;
+    pub fn new(key: &'a str, after: Option<Position>) -> Self {
         let after = after.unwrap_or(Position::end_of(Timestamp::ZERO));
-        Ok(Self { key, after, found: vec![], next: None })
+        Self { key, after, found: vec![], next: None }
     }
 
     /// What to ask every group for.
@@ -92,7 +91,7 @@ fn pages_of_a_search_give_each_outcome_with_the_key_once_and_in_order() {
     for limit in [40, FOUND_ROWS_MAX as usize] {
         let (mut found, mut after) = (vec![], Some(None));
         while let Some(start) = after {
-            let mut search = Search::new("k", start).unwrap();
+            let mut search = Search::new("k", start);
             for group in 0..5 {
                 let own = (1..2_000).filter(|&it| group_of(it) == group).map(event);
                 let events = Vec::from_iter(own.filter(|it| Some(it.position) > start).take(limit));

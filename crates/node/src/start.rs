@@ -173,9 +173,9 @@ pub fn run(
 
     let side = spawn_runtime("http".into(), Default::default)?;
     node.expire_tokens();
-    service::start(&node, api)?;
+    let reads = service::start(&node, api)?;
     let _context = side.enter();
-    tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?, backup));
+    tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?, backup, reads));
     tokio::spawn(node.clone().keep_expiring_tokens());
     let follower = node.clone();
     std::thread::Builder::new().name("keys".into()).spawn(move || follower.follow_keys())?;

@@ -137,7 +137,10 @@ impl Answer {
 
     fn of_failure(failure: &Failure, why: &str) -> Self {
         use pb::failure::Class as Wire;
-        if let Failure::Invalid(Invalid::DebitDenied { .. } | Invalid::NotPermitted) = failure {
+        if let Failure::Invalid(
+            Invalid::DebitDenied { .. } | Invalid::ReadDenied { .. } | Invalid::NotPermitted,
+        ) = failure
+        {
             return Self::denied(why);
         }
         let [invalid, refused, half_applied] = &*DETAILS;

@@ -16,6 +16,15 @@ const AMBIGUOUS: &str =
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Id(pub TransferId);
 
+impl Id {
+    /// If it was most likely given as one. The ledger keeps only its bits, and a number is seldom so long.
+    pub fn uuid(self) -> Option<Uuid> {
+        let uuid = Uuid::from_u128(self.0);
+        let is_marked = uuid.get_variant() == uuid::Variant::RFC4122 && uuid.get_version_num() > 0;
+        (is_marked || self.0 >> 96 > 0).then_some(uuid)
+    }
+}
+
 impl FromStr for Id {
     type Err = &'static str;
     fn from_str(text: &str) -> Result<Self, Self::Err> {

@@ -194,6 +194,10 @@ impl Schemas {
         let mut required = Vec::from_iter(fields.iter().filter(is_required).map(|it| &*it.name));
         let mut properties =
             Map::from_iter(fields.iter().map(|it| (it.name.clone(), self.field(it, way))));
+        if !is_input && fields.iter().any(|it| matches!(it.kind, Kind::Id)) {
+            let text = "The id as a UUID, if it has the marks of one or more than 96 bits.";
+            properties.insert("uuid".into(), json!({ "type": "string", "description": text }));
+        }
         if message.is_outcome() {
             properties.insert("status".into(), status_among(&Class::ALL[..2]));
             required.push("status");

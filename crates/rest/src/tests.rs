@@ -55,7 +55,7 @@ fn every_field_has_a_form_in_the_direction_that_it_travels() {
 
 #[test]
 fn the_extremes_of_a_transfer_come_back_as_they_were_sent() {
-    let sent = json!({
+    let mut sent = json!({
         "id": u128::MAX.to_string(),
         "owner": "0",
         "legs": [
@@ -75,6 +75,7 @@ fn the_extremes_of_a_transfer_come_back_as_they_were_sent() {
         pb::LookupReply { state: 3, transfer: Some(transfer), outcome, ..Default::default() };
     let route = Route::find("GET", "/v1/wallets/0/operations/1").unwrap();
     let outcome = json!({ "status": "declined", "timestamp": "5", "declined_wallet": "0", "reason": "not-empty" });
+    sent["uuid"] = "ffffffff-ffff-ffff-ffff-ffffffffffff".into();
     assert_eq!(
         parsed(&route.answer(&found.encode_to_vec())),
         json!({ "state": "final", "transfer": sent, "outcome": outcome, "timestamp": "0" })

@@ -97,7 +97,17 @@ pub fn member(field: &Field, encoded: &[u8], out: &mut Vec<u8>) {
     {
         key(&field.name, out);
         value(&field.kind, raw, out);
+        if matches!(field.kind, Kind::Id)
+            && let Some(uuid) = id_in(raw.bytes).uuid()
+        {
+            key("uuid", out);
+            json(format_args!("{uuid}"), out);
+        }
     }
+}
+
+fn id_in(bytes: &[u8]) -> Id {
+    Id(pb::TransferId::decode(bytes).expect(OWN).into())
 }
 
 pub fn value(kind: &Kind, Raw { bits, bytes }: Raw, out: &mut Vec<u8>) {
@@ -132,7 +142,7 @@ pub fn value(kind: &Kind, Raw { bits, bytes }: Raw, out: &mut Vec<u8>) {
             json(entry[1], out);
         }
         Kind::Message(message) => object(message, bytes, out),
-        Kind::Id => json(Id(pb::TransferId::decode(bytes).expect(OWN).into()), out),
+        Kind::Id => json(id_in(bytes), out),
         Kind::ReadAt => unreachable!("only requests choose a snapshot"),
     }
 }

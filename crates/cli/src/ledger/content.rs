@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use meridian_model::{
-    Action, Amendment, Currency, Expiry, Identity, Kind, Operation, Step, Transfer, WalletId,
+    Action, Amendment, Currency, Expiry, Kind, Operation, Step, Transfer, WalletId,
 };
 use serde::Serialize;
 
-use super::json::Id;
+use super::json::{ShownId, ShownIdentity};
 use super::limits::{Cap, spell_debit_limit};
 use super::times::date;
 
@@ -18,7 +18,8 @@ type Changes = Vec<(WalletId, i64)>;
 #[derive(Serialize)]
 pub struct Content<'a> {
     owner: WalletId,
-    id: Id,
+    #[serde(flatten)]
+    id: ShownId,
     /// What it posts if it is confirmed.
     legs: Changes,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -49,13 +50,12 @@ struct Details {
     expires_at: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     expires_after: Option<String>,
-    /// These three are `OWNER:ID`, as the commands take them.
     #[serde(skip_serializing_if = "Option::is_none")]
-    hold: Option<String>,
+    hold: Option<ShownIdentity>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    refunds: Option<String>,
+    refunds: Option<ShownIdentity>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    replaces: Option<String>,
+    replaces: Option<ShownIdentity>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     allow_tip: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -85,7 +85,7 @@ impl<'a> Content<'a> {
         let legs = transfer.legs.iter().filter(|leg| is_shown(leg.wallet));
         Self {
             owner: transfer.identity.owner,
-            id: Id(transfer.identity.id),
+            id: ShownId(transfer.identity.id),
             legs: legs.map(|leg| (leg.wallet, leg.change)).collect(),
             currency: transfer.currency.as_ref().map(Currency::to_string),
             details: transfer.operation.as_deref().map(|it| Details::of(it, is_shown)),
@@ -120,7 +120,7 @@ impl Details {
             valid_until: deadline.map(date),
             ..Self::default()
         };
-        let original = kind.original().map(|Identity { owner, id }| format!("{owner}:{}", Id(id)));
+        let original = kind.original().map(ShownIdentity);
         match *kind {
             Kind::Transfer { is_privileged: privileged, .. } => {
                 Self { refunds: original, privileged, ..of("transfer") }
@@ -188,10 +188,12 @@ impl Details {
         }
         let overdraft = self.overdraft.map(|limit| limit.to_string());
         let max_balance = self.max_balance.as_ref().map(Cap::to_string);
+        let [hold, refunds, replaces] =
+            [self.hold, self.refunds, self.replaces].map(|it| it.map(|it| it.to_string()));
         let facts = [
-            ("of hold", self.hold.as_deref()),
-            ("refunds", self.refunds.as_deref()),
-            ("replaces", self.replaces.as_deref()),
+            ("of hold", hold.as_deref()),
+            ("refunds", refunds.as_deref()),
+            ("replaces", replaces.as_deref()),
             ("tip", self.allow_tip.then_some("allowed")),
             ("expires at", self.expires_at.as_deref()),
             ("expires after", self.expires_after.as_deref()),
@@ -208,9 +210,12 @@ impl Details {
 
 #[test]
 fn an_originals_id_is_printed_as_the_commands_take_it() {
+    use super::json::Id;
     let id = 10u128.pow(31);
-    let void = Kind::Void { hold: Identity { owner: 1, id } };
+    let void = Kind::Void { hold: meridian_model::Identity { owner: 1, id } };
     let void = Transfer::of_kind(2, None, void, None, "".into()).unwrap();
-    let printed = Content::from(&void).details.unwrap().hold.unwrap();
-    assert_eq!(printed.strip_prefix("1:").unwrap().parse(), Ok(Id(id)));
+    let hold = Content::from(&void).details.unwrap().hold.unwrap();
+    for printed in [hold.to_string(), serde_json::to_string(&hold).unwrap().replace('"', "")] {
+        assert_eq!(printed.strip_prefix("1:").unwrap().parse(), Ok(Id(id)));
+    }
 }

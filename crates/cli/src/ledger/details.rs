@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use meridian_model::{HoldState, Identity, LineDetails, Remainder, WalletId};
+use meridian_model::{HoldState, LineDetails, Remainder, WalletId};
 use serde::Serialize;
 
-use super::json::Id;
+use super::json::{Id, ShownId, ShownIdentity};
 
 #[derive(Serialize)]
 pub struct Details {
@@ -13,9 +13,8 @@ pub struct Details {
     #[serde(skip_serializing_if = "Option::is_none")]
     counterparty: Option<WalletId>,
     held_change: i64,
-    /// `OWNER:ID`, as the commands take it.
     #[serde(skip_serializing_if = "Option::is_none")]
-    original: Option<String>,
+    original: Option<ShownIdentity>,
     #[serde(skip_serializing_if = "str::is_empty")]
     reference: Box<str>,
 }
@@ -24,7 +23,7 @@ impl From<LineDetails> for Details {
     fn from(
         LineDetails { kind, counterparty, held_change, original, reference }: LineDetails,
     ) -> Self {
-        let original = original.map(|Identity { owner, id }| format!("{owner}:{}", Id(id)));
+        let original = original.map(ShownIdentity);
         Self { kind: kind.name(), counterparty, held_change, original, reference }
     }
 }
@@ -73,7 +72,7 @@ impl From<Remainder> for Left {
 impl fmt::Display for Left {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.hold_state.iter().try_for_each(|state| write!(f, "\nthe hold is {state}"))?;
-        self.replaced_by.iter().try_for_each(|id| write!(f, " by {id}"))?;
+        self.replaced_by.iter().try_for_each(|id| write!(f, " by {}", ShownId(id.0)))?;
         self.captured
             .iter()
             .filter(|&&it| it > 0)

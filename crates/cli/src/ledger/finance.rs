@@ -1,6 +1,5 @@
-//! `export` and `totals`. Both read a period of the feed, which unlike the journal names each currency.
+//! `export`, and the period of the feed that it and `totals` read, which unlike the journal names each currency.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -9,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use meridian_client::{Client, Error, Events, Role};
 use meridian_export::{Csv, Parquet, Posted, Table};
-use meridian_model::feed::{Event, Kind, Partition, Query};
-use meridian_model::{Currency, Invalid, ReadAt};
+use meridian_model::Invalid;
+use meridian_model::feed::{Event, Partition, Query};
 use meridian_time::Timestamp;
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -18,7 +17,7 @@ use tokio::sync::mpsc;
 use super::json::ts_and_time;
 use super::times::{self, Moment, date, read_at};
 use super::{Session, progress};
-use crate::common::{Usage, table};
+use crate::common::Usage;
 
 /// Pages of events that wait for the thread that writes them.
 const PAGES_WAITING: usize = 256;
@@ -26,7 +25,7 @@ const PAGES_WAITING: usize = 256;
 const PARTS_MAX: u32 = 6;
 
 #[derive(clap::Args)]
-struct Bounds {
+pub struct Bounds {
     /// Only what happened after this. [default: the beginning]
     #[arg(long, value_name = "TIME")]
     after: Option<Moment>,
@@ -36,15 +35,15 @@ struct Bounds {
 }
 
 #[derive(Clone, Copy, Serialize)]
-struct Period {
-    after: Timestamp,
+pub struct Period {
+    pub after: Timestamp,
     #[serde(flatten, serialize_with = "ts_and_time")]
-    until: Timestamp,
+    pub until: Timestamp,
 }
 
 impl Bounds {
     /// A read picks the end, so one that is far ahead is refused and not waited for.
-    async fn resolve(&self, client: &Client) -> Result<Period, Error> {
+    pub async fn resolve(&self, client: &Client) -> Result<Period, Error> {
         let after = match self.after {
             Some(moment) => moment.resolve(client).await?,
             None => Timestamp::ZERO,
@@ -58,13 +57,13 @@ impl Bounds {
 }
 
 /// The feed of a period. One stream is only as fast as one node reads, so it merges several.
-struct History {
+pub struct History {
     /// Each that has not ended, with what it has given and is not yet merged.
     parts: Vec<(Events, Vec<Event>)>,
 }
 
 impl History {
-    fn of(period: Period, client: &Client, groups: u32) -> Self {
+    pub fn of(period: Period, client: &Client, groups: u32) -> Self {
         let whole = Query { until: Some(period.until), ..Query::after_time(period.after) };
         let count = PARTS_MAX.min(groups);
         let partitions = (0..count).filter_map(|index| Partition::new(index, count));
@@ -73,7 +72,7 @@ impl History {
     }
 
     /// In order. `None` at the end.
-    async fn next(&mut self) -> Result<Option<Vec<Event>>, Error> {
+    pub async fn next(&mut self) -> Result<Option<Vec<Event>>, Error> {
         let spent = self.parts.iter_mut().filter(|(_, page)| page.is_empty());
         try_join_all(spent.map(async |(feed, page)| {
             feed.next().await.map(|next| *page = next.unwrap_or_default())
@@ -205,104 +204,4 @@ fn write(
     }
     bar.finish_and_clear();
     Ok((table, rows))
-}
-
-#[derive(clap::Args)]
-#[command(after_help = times::HELP)]
-pub struct Totals {
-    #[command(flatten)]
-    bounds: Bounds,
-    #[command(flatten)]
-    session: Session,
-}
-
-/// The balances come from the wallets and the movements from history, so each checks the other.
-#[derive(Default, Serialize)]
-struct Sums {
-    currency: String,
-    opening: i128,
-    /// What the period's new wallets were opened with.
-    opened_with: i128,
-    debits: i128,
-    credits: i128,
-    closing: i128,
-}
-
-#[derive(Serialize)]
-struct Report {
-    #[serde(flatten)]
-    period: Period,
-    adds_up: bool,
-    totals: Vec<Sums>,
-}
-
-impl Totals {
-    pub async fn run(self) -> Result<()> {
-        let (client, cluster) = self.session.connect(Role::Auditor)?;
-        let bar = progress("{spinner} adding up, {elapsed}");
-        let report = self.add_up(&client, cluster.groups).await;
-        bar.finish_and_clear();
-        let report = self.session.explain(report)?;
-        self.session.output.print(&report, Report::to_string)?;
-        ensure!(
-            report.adds_up,
-            "the balances do not match the period's legs\n{}",
-            super::list::ADVICE
-        );
-        Ok(())
-    }
-
-    async fn add_up(&self, client: &Client, groups: u32) -> Result<Report, Error> {
-        let (period, mut sums) =
-            (self.bounds.resolve(client).await?, BTreeMap::<Currency, Sums>::new());
-        if period.after > Timestamp::ZERO {
-            for total in client.audit(ReadAt::Timestamp(period.after)).await?.totals {
-                sums.entry(total.currency).or_default().opening = total.balance;
-            }
-        }
-        for total in client.audit(ReadAt::Timestamp(period.until)).await?.totals {
-            sums.entry(total.currency).or_default().closing = total.balance;
-        }
-        let mut history = History::of(period, client, groups);
-        while let Some(events) = history.next().await? {
-            events.iter().for_each(|event| add_event(event, &mut sums));
-        }
-        let totals = Vec::from_iter(
-            sums.into_iter().map(|(code, sums)| Sums { currency: code.to_string(), ..sums }),
-        );
-        let adds_up = totals
-            .iter()
-            .all(|it| it.opening + it.opened_with - it.debits + it.credits == it.closing);
-        Ok(Report { period, adds_up, totals })
-    }
-}
-
-fn add_event(event: &Event, sums: &mut BTreeMap<Currency, Sums>) {
-    if let Kind::Opened { terms, wallets, .. } = &event.kind {
-        let own = sums.entry(terms.currency).or_default();
-        own.opened_with += i128::from(terms.opening_balance) * wallets.len() as i128;
-    }
-    for (leg, currency) in Posted::of(event).iter().flat_map(Posted::legs) {
-        let own = sums.entry(currency).or_default();
-        *(if leg.change < 0 { &mut own.debits } else { &mut own.credits }) +=
-            i128::from(leg.change).abs();
-    }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let rows = self.totals.iter().map(|it| {
-            let sums = [it.opening, it.opened_with, it.debits, it.credits, it.closing];
-            let [opening, opened_with, debits, credits, closing] = sums.map(|sum| sum.to_string());
-            [it.currency.clone(), opening, opened_with, debits, credits, closing]
-        });
-        let table =
-            table(["currency", "opening", "opened with", "debits", "credits", "closing"], rows);
-        write!(
-            f,
-            "{table}{} {}",
-            if self.adds_up { "adds up" } else { "DOES NOT ADD UP" },
-            self.period
-        )
-    }
 }

@@ -17,7 +17,7 @@ use serde::Serialize;
 use super::content::Content;
 use super::details::Details;
 use super::half_applied;
-use super::json::{Id, as_text, ts_and_time};
+use super::json::{ShownId, as_text, ts_and_time};
 use super::reconcile::{Reconciliation, reconcile};
 use super::times::{self, Moment, Start, date, period_after, read_at};
 use super::{Failed, Session, explain, progress};
@@ -83,7 +83,8 @@ impl<R: fmt::Display> fmt::Display for WithCursor<R> {
 #[derive(clap::Args)]
 #[command(after_help = times::HELP)]
 pub struct Statement {
-    /// The wallet's number.
+    /// The wallet's number, or @NAME.
+    #[arg(value_parser = crate::wallet_words::wallet)]
     wallet: WalletId,
     /// List the newest N, newest first and with their details. --after CURSOR gives the next N.
     #[arg(long, value_name = "N")]
@@ -363,7 +364,8 @@ struct Posting {
     #[serde(flatten, serialize_with = "ts_and_time")]
     ts: Timestamp,
     owner: WalletId,
-    id: Id,
+    #[serde(flatten)]
+    id: ShownId,
     change: i64,
     balance: i64,
     #[serde(flatten)]
@@ -374,7 +376,7 @@ impl Posting {
     fn new(line: StatementLine, details: Option<Box<LineDetails>>) -> Self {
         let StatementLine { position: Position { timestamp, identity }, change, .. } = line;
         let (owner, id, details) =
-            (identity.owner, Id(identity.id), details.map(|it| Details::from(*it)));
+            (identity.owner, ShownId(identity.id), details.map(|it| Details::from(*it)));
         Self { ts: timestamp, owner, id, change, balance: line.balance_after, details }
     }
 }

@@ -7,6 +7,7 @@ mod content;
 mod details;
 mod feed;
 mod finance;
+mod find;
 pub mod half_applied;
 mod import;
 mod json;
@@ -19,6 +20,7 @@ mod read;
 mod reconcile;
 mod sink;
 pub mod times;
+mod totals;
 mod wallet;
 mod write;
 
@@ -33,6 +35,7 @@ use meridian_time::Timestamp;
 use serde::Serialize;
 
 use crate::common::{ClusterArg, Output, Usage};
+use crate::wallet_words;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -54,6 +57,8 @@ pub enum Command {
     Import(import::Import),
     /// Find out what became of a transfer.
     Lookup(read::Lookup),
+    /// List the operations that have a key, in one snapshot.
+    Find(find::Find),
     /// Show some wallets' balances in one snapshot, now or in the past.
     Balance(read::Balance),
     /// List one wallet's postings, with its balance after each.
@@ -66,8 +71,8 @@ pub enum Command {
     Audit(list::Audit),
     /// Write a row for each leg of a period, as CSV or Parquet.
     Export(finance::Export),
-    /// Give a period's opening balance, debits, credits and closing balance, by currency.
-    Totals(finance::Totals),
+    /// Give a period's opening balance, debits, credits and closing balance, by currency and class.
+    Totals(totals::Totals),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -82,6 +87,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Wallet(args) => args.run().await,
             Command::Import(args) => args.run().await,
             Command::Lookup(args) => args.run().await,
+            Command::Find(args) => args.run().await,
             Command::Balance(args) => args.run().await,
             Command::Statement(args) => args.run().await,
             Command::Journal(args) => args.run().await,
@@ -91,6 +97,15 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Totals(args) => args.run().await,
         }
     })
+}
+
+/// For the names in the arguments of any of these commands.
+pub fn look_up_names(mut matches: &clap::ArgMatches) -> anyhow::Result<()> {
+    while let Some((_, inner)) = matches.subcommand() {
+        matches = inner;
+    }
+    let session = <Session as clap::FromArgMatches>::from_arg_matches(matches)?;
+    meridian_fleet::block_on(session.look_up_names())
 }
 
 #[derive(clap::Args)]
@@ -127,6 +142,20 @@ impl Session {
             Err(error @ SetupError::Region(_)) => Err(Usage(error.to_string()).into()),
             Err(error) => Err(error.into()),
         }
+    }
+
+    async fn look_up_names(&self) -> anyhow::Result<()> {
+        let (client, _) = self.connect(Role::Auditor)?;
+        let Err(missing) = self.explain(wallet_words::look_up(&client).await)? else {
+            return Ok(());
+        };
+        if self.output.json {
+            let failed = Failed { outcome: "invalid", error: missing.to_string() };
+            self.output.print(&failed, |_| String::new())?;
+        }
+        anyhow::bail!(
+            "{missing}\nNothing changed. Check its spelling, or open it with `meridian open --name`."
+        )
     }
 
     /// Passes a success on. A failure is printed, if JSON is wanted, and explained.
@@ -171,7 +200,7 @@ fn explain(error: Error) -> anyhow::Error {
             "`meridian now` gives the cluster's time."
         }
         Error::Invalid(Invalid::OtherTerms { .. }) => {
-            "`meridian wallet set` changes a limit. Others in the list may have been opened."
+            "`meridian wallet show` shows them, and `wallet set` changes a limit. A name and a class never change. Others in the list may have been opened."
         }
         Error::Invalid(Invalid::UnknownHold | Invalid::UnknownTransfer) => {
             "Nothing changed. Check its owner and id with `meridian lookup`."

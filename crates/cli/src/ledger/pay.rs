@@ -6,22 +6,30 @@ use super::Session;
 use super::json::Id;
 use super::times::Moment;
 use super::write::Write;
+use crate::wallet_words::wallet;
 
 const LEG: &str = "WALLET:CHANGE[:CURRENCY]";
 
+/// A name may have colons, so this and the next are read from the right.
 pub fn parse_leg(text: &str) -> Result<AskedLeg, String> {
-    let mut parts = text.splitn(3, ':');
-    let mut numbers = || Some((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?));
-    let (wallet, change) =
-        numbers().ok_or("write WALLET:CHANGE in whole minor units, such as 1:-50 or 1:-50:EUR")?;
-    let currency = parts.next().map(str::parse::<Currency>).transpose();
-    Ok(AskedLeg { wallet, change, currency: currency.map_err(|why| why.to_string())? })
+    const FORM: &str = "write WALLET:CHANGE in whole minor units, such as 1:-50 or @ada:-50:EUR";
+    let (head, last) = text.rsplit_once(':').ok_or(FORM)?;
+    let (word, change, currency) = match last.parse() {
+        Ok(change) => (head, change, None),
+        Err(_) => {
+            let (word, change) = head.rsplit_once(':').ok_or(FORM)?;
+            (word, change.parse().map_err(|_| FORM)?, Some(last.parse::<Currency>()))
+        }
+    };
+    let wallet =
+        wallet(word).map_err(|why| if word.starts_with('@') { why } else { FORM.into() })?;
+    Ok(AskedLeg { wallet, change, currency: currency.transpose().map_err(|why| why.to_string())? })
 }
 
-fn parse_identity(text: &str) -> Result<Identity, &'static str> {
-    const FORM: &str = "write OWNER:ID, such as 1:7";
-    let (owner, id) = text.split_once(':').ok_or(FORM)?;
-    Ok(Identity { owner: owner.parse().map_err(|_| FORM)?, id: id.parse::<Id>()?.0 })
+fn parse_identity(text: &str) -> Result<Identity, String> {
+    const FORM: &str = "write OWNER:ID, such as 1:7 or @ada:7";
+    let (owner, id) = text.rsplit_once(':').ok_or(FORM)?;
+    Ok(Identity { owner: wallet(owner).map_err(|_| FORM)?, id: id.parse::<Id>()?.0 })
 }
 
 fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {
@@ -54,7 +62,7 @@ impl DefaultCurrency {
 
 It exits with 0 only if the transfer is confirmed.")]
 pub struct Transfer {
-    /// Each wallet and its change, negative for a debit. The changes in each currency must sum to zero.
+    /// Each wallet, by its number or @NAME, and its change, negative for a debit. The changes in each currency must sum to zero.
     #[arg(required = true, value_name = LEG, value_parser = parse_leg)]
     legs: Vec<AskedLeg>,
     #[command(flatten)]

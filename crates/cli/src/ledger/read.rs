@@ -51,7 +51,7 @@ impl Now {
 #[derive(clap::Args)]
 pub struct Lookup {
     /// The transfer's owner: unless it named one, its lowest-numbered debited wallet.
-    #[arg(long, value_name = "WALLET")]
+    #[arg(long, value_name = "WALLET", value_parser = crate::wallet_words::wallet)]
     owner: WalletId,
     /// The id that it was sent with.
     #[arg(long)]
@@ -116,8 +116,8 @@ async fn left_of(client: &Client, identity: Identity) -> Option<Left> {
 #[derive(clap::Args)]
 #[command(after_help = times::HELP)]
 pub struct Balance {
-    /// Up to 10,000 wallet numbers.
-    #[arg(required = true, value_parser = numbers::numbers::<WalletId>)]
+    /// Up to 10,000 wallets, each a number or @NAME.
+    #[arg(required = true, value_parser = numbers::wallets)]
     wallets: Vec<List<WalletId>>,
     /// Read the past. By default the snapshot has every transfer confirmed so far.
     #[arg(long, value_name = "TIME", group = "snapshot")]

@@ -3,14 +3,15 @@
 use std::fmt;
 
 use meridian_client::Role;
-use meridian_model::{Amendment, Kind, OpenHold, WalletId, WalletState, WalletStatus};
+use meridian_model::{Amendment, Kind, NamedWallet, OpenHold, WalletId, WalletState, WalletStatus};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
 use super::Session;
-use super::json::{Id, ts_and_time};
+use super::json::{ShownId, ts_and_time};
 use super::limits::{parse_debit_limit, parse_max_balance, spell_debit_limit};
 use super::list::Listing;
+use super::names::Named;
 use super::times::{self, Moment, date, read_at};
 use super::write::Write;
 use crate::common::table;
@@ -53,7 +54,8 @@ impl Wallet {
 
 #[derive(clap::Args)]
 struct Change {
-    /// The wallet's number.
+    /// The wallet's number, or @NAME.
+    #[arg(value_parser = crate::wallet_words::wallet)]
     wallet: WalletId,
     #[command(flatten)]
     write: Write,
@@ -110,8 +112,8 @@ impl Set {
 #[derive(clap::Args)]
 #[command(after_help = times::HELP)]
 struct Show {
-    /// Up to 10,000 wallet numbers.
-    #[arg(required = true, value_parser = numbers::numbers::<WalletId>)]
+    /// Up to 10,000 wallets, each a number or @NAME.
+    #[arg(required = true, value_parser = numbers::wallets)]
     wallets: Vec<List<WalletId>>,
     /// Read the past. By default the snapshot has everything confirmed so far.
     #[arg(long, value_name = "TIME")]
@@ -130,11 +132,17 @@ struct WalletRow {
     max_balance: Option<i64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     debit_limit: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<Box<str>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    class: Option<Box<str>>,
 }
 
 impl WalletRow {
-    fn new((wallet, state): (WalletId, WalletState)) -> Self {
+    fn new((wallet, state): (WalletId, WalletState), named: Option<&NamedWallet>) -> Self {
         Self {
+            name: named.map(|it| it.name.clone()),
+            class: named.map(|it| it.class.clone()).filter(|it| !it.is_empty()),
             wallet,
             currency: state.currency.to_string(),
             balance: state.posted,
@@ -159,9 +167,9 @@ impl WalletRow {
 }
 
 #[derive(Serialize)]
-struct AsOf {
+pub struct AsOf {
     #[serde(flatten, serialize_with = "ts_and_time")]
-    ts: Timestamp,
+    pub ts: Timestamp,
 }
 
 impl fmt::Display for AsOf {
@@ -182,11 +190,20 @@ impl Show {
         let at = session.explain(read_at(self.at, &client).await)?;
         let asked = numbers::all(&self.wallets);
         let snapshot = session.explain(client.wallets(&asked, at).await)?;
-        let wallets = asked.into_iter().zip(snapshot.wallets).map(WalletRow::new).collect();
+        let mut names = session.explain(client.names_of(&asked).await)?;
+        names.sort_by_key(|it| it.wallet);
+        let row =
+            |it: (WalletId, WalletState)| WalletRow::new(it, NamedWallet::among(&names, it.0));
+        let wallets = asked.into_iter().zip(snapshot.wallets).map(row).collect();
         let report = Report { as_of: AsOf { ts: snapshot.timestamp }, wallets };
         session.output.print(&report, |Report { as_of, wallets }| {
             let header = ["wallet", "currency", "balance", "held", "overdraft", "status"];
-            format!("{}{as_of}", table(header, wallets.iter().map(WalletRow::cells)))
+            let names = names.iter().map(|it| format!("{} is {}\n", it.wallet, Named::from(it)));
+            format!(
+                "{}{}{as_of}",
+                table(header, wallets.iter().map(WalletRow::cells)),
+                String::from_iter(names)
+            )
         })
     }
 }
@@ -194,7 +211,8 @@ impl Show {
 #[derive(clap::Args)]
 #[command(after_help = times::HELP)]
 struct Holds {
-    /// The wallet's number.
+    /// The wallet's number, or @NAME.
+    #[arg(value_parser = crate::wallet_words::wallet)]
     wallet: WalletId,
     /// Read the past. By default the snapshot has everything confirmed so far.
     #[arg(long, value_name = "TIME")]
@@ -204,14 +222,15 @@ struct Holds {
 #[derive(Serialize)]
 struct HoldRow {
     owner: WalletId,
-    id: Id,
+    #[serde(flatten)]
+    id: ShownId,
     amount: i64,
     expires_at: String,
 }
 
 impl From<OpenHold> for HoldRow {
     fn from(OpenHold { hold, amount, expiry }: OpenHold) -> Self {
-        let (owner, id) = (hold.owner, Id(hold.id));
+        let (owner, id) = (hold.owner, ShownId(hold.id));
         Self { owner, id, amount, expires_at: date(expiry) }
     }
 }

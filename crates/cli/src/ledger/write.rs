@@ -2,12 +2,12 @@
 
 use anyhow::bail;
 use meridian_client::{Error, Role};
-use meridian_model::{Kind, Outcome, Reason, Transfer, Verdict, WalletId};
+use meridian_model::{Kind, Memo, Outcome, Reason, Transfer, Verdict, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
 use super::Session;
-use super::json::{Id, ts_and_time};
+use super::json::{Id, ShownId, ts_and_time};
 use super::times::{Moment, date};
 
 #[derive(clap::Args)]
@@ -18,7 +18,7 @@ pub struct Write {
     /// The wallet that the id belongs to. [default: the lowest-numbered debited wallet]
     ///
     /// For a capture, void or refund the default is the owner of its original. A change of terms has its wallet.
-    #[arg(long, value_name = "WALLET")]
+    #[arg(long, value_name = "WALLET", value_parser = crate::wallet_words::wallet)]
     owner: Option<WalletId>,
     /// Never commit after this time on the ledger's clock. Give the same one on every try.
     #[arg(long, value_name = "TIME")]
@@ -26,12 +26,24 @@ pub struct Write {
     /// Free text of up to 140 bytes.
     #[arg(long, default_value = "", hide_default_value = true)]
     reference: String,
+    /// What `find` finds it by, such as order:17. It may be given up to 16 times.
+    #[arg(long = "key", value_name = "KEY")]
+    keys: Vec<String>,
+    /// Kept and shown with it. It may be given up to 32 times.
+    #[arg(long = "meta", value_name = "NAME=VALUE", value_parser = parse_entry)]
+    metadata: Vec<(String, String)>,
+}
+
+fn parse_entry(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("write NAME=VALUE, such as till=7")?;
+    Ok((name.into(), value.into()))
 }
 
 #[derive(Serialize)]
 struct Report {
     owner: WalletId,
-    id: Id,
+    #[serde(flatten)]
+    id: ShownId,
     #[serde(flatten)]
     decided: Decided,
     /// Of a confirmed hold.
@@ -57,8 +69,10 @@ impl Write {
             None => None,
         };
         let expiry = kind.expiry();
-        let id = self.id.unwrap_or_else(|| Id(meridian_client::new_id()));
-        let transfer = Transfer::of_kind(id.0, self.owner, kind, deadline, self.reference.into());
+        let id = ShownId(self.id.map_or_else(meridian_client::new_id, |it| it.0));
+        let metadata = self.metadata.iter().map(|(name, value)| (name.as_str(), value.as_str()));
+        let memo = Memo::new(&self.reference, self.keys.iter().map(String::as_str), metadata);
+        let transfer = memo.and_then(|it| Transfer::of_kind(id.0, self.owner, kind, deadline, it));
         let transfer = session.explain(transfer.map_err(Error::from))?;
         let owner = transfer.identity.owner;
         if self.id.is_none() {

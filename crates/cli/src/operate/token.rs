@@ -57,12 +57,15 @@ pub struct AddArgs {
     /// After this long, such as 90d, or at this time, such as 2027-06-30T00:00:00Z. [default: never]
     #[arg(long, value_name = "WHEN", value_parser = expiry)]
     expires: Option<u32>,
-    /// For a payer: the only wallets that it may debit, such as 7,1000-1999. [default: any]
-    #[arg(long, value_name = "WALLETS", value_parser = numbers::ranges)]
+    /// For a payer: the only wallets that it may debit, such as 7,1000-1999,@shop. [default: any]
+    #[arg(long, value_name = "WALLETS", value_parser = numbers::wallet_ranges)]
     debits: Option<Vec<Ranges>>,
     /// With --debits: more wallets that it may name as owner, and whose ids it can so use up.
-    #[arg(long, value_name = "WALLETS", value_parser = numbers::ranges, requires = "debits")]
+    #[arg(long, value_name = "WALLETS", value_parser = numbers::wallet_ranges, requires = "debits")]
     owners: Vec<Ranges>,
+    /// The only wallets that it may read, beside those of --debits. It then gets no journal, feed or audit. [default: all]
+    #[arg(long, value_name = "WALLETS", value_parser = numbers::wallet_ranges)]
+    reads: Option<Vec<Ranges>>,
     /// For a payer: it may send `transfer --privileged`, which passes limits and freezes.
     #[arg(long)]
     privileged: bool,
@@ -86,6 +89,7 @@ struct Listed {
     expires: Option<String>,
     debits: Option<Vec<Wallets>>,
     owners: Vec<Wallets>,
+    reads: Option<Vec<Wallets>>,
     privileged: bool,
 }
 
@@ -176,6 +180,16 @@ fn publish_for(
     Ok(cluster)
 }
 
+impl Args {
+    pub fn look_up_names(&self) -> Result<()> {
+        let cluster = self.common.load_file()?;
+        meridian_fleet::block_on(async {
+            let client = meridian_client::Client::new(&cluster, Default::default())?;
+            Ok(crate::wallet_words::look_up(&client).await??)
+        })
+    }
+}
+
 pub fn run(Args { command, common }: Args) -> Result<()> {
     match command {
         Command::Add(args) => add(args, common),
@@ -185,7 +199,7 @@ pub fn run(Args { command, common }: Args) -> Result<()> {
 }
 
 fn add(
-    AddArgs { name, role, expires, debits, owners, privileged, out }: AddArgs,
+    AddArgs { name, role, expires, debits, owners, reads, privileged, out }: AddArgs,
     common: Common,
 ) -> Result<()> {
     let mut made = None;
@@ -197,6 +211,7 @@ fn add(
             expires,
             debits,
             owners,
+            reads: reads.as_deref().map(wallets),
             privileged,
             ..Grant::new(&name, role, &token)
         });
@@ -281,6 +296,7 @@ fn list(args: Common) -> Result<()> {
         expires: expires_at(grant).map(|it| humantime::format_rfc3339_seconds(it).to_string()),
         debits: grant.debits.clone(),
         owners: grant.owners.clone(),
+        reads: grant.reads.clone(),
         privileged: grant.privileged,
     };
     let tokens = Vec::from_iter(cluster.tokens.iter().chain(&unlisted).map(listed));
@@ -294,9 +310,16 @@ fn list(args: Common) -> Result<()> {
         };
         let debits = if it.privileged { format!("{debits}, privileged") } else { debits };
         let expires = it.expires.clone().unwrap_or("never".into());
-        [it.name.clone(), it.role.to_string(), it.state.into(), expires, debits]
+        [
+            it.name.clone(),
+            it.role.to_string(),
+            it.state.into(),
+            expires,
+            debits,
+            it.reads.as_deref().map_or("all".into(), list),
+        ]
     };
     args.output().print(&json!({ "epoch": cluster.epoch, "tokens": tokens }), |_| {
-        table(["NAME", "ROLE", "STATE", "EXPIRES", "DEBITS"], tokens.iter().map(row))
+        table(["NAME", "ROLE", "STATE", "EXPIRES", "DEBITS", "READS"], tokens.iter().map(row))
     })
 }

@@ -22,7 +22,7 @@ fn pay(cluster: &Cluster) -> Outcome {
     cluster.pay(77, &[(1, -7), (2, 7)])
 }
 
-fn rebuild(cluster: &mut Cluster, nodes: &[&str]) {
+pub fn rebuild(cluster: &mut Cluster, nodes: &[&str]) {
     for node in nodes {
         cluster.fleet.wait_for(Goal::Whole).unwrap();
         cluster.fleet.kill(node).unwrap();
@@ -44,7 +44,7 @@ fn paid() -> (Cluster, Outcome) {
 }
 
 /// Nodes that start later get these settings too.
-fn restart_with(cluster: &mut Cluster, nodes: &[&str], store: &str, key: &str) {
+pub fn restart_with(cluster: &mut Cluster, nodes: &[&str], store: &str, key: &str) {
     let [store, key_file] = [store, key].map(|it| cluster.folder().join(it));
     fs::write(&key_file, key.repeat(64)).unwrap();
     cluster.fleet.node_flags = vec![
@@ -58,7 +58,7 @@ fn restart_with(cluster: &mut Cluster, nodes: &[&str], store: &str, key: &str) {
     }
 }
 
-fn runs_archived(cluster: &Cluster, node: usize) -> Option<u64> {
+pub fn runs_archived(cluster: &Cluster, node: usize) -> Option<u64> {
     cluster.surveyor().survey().nodes[node].as_ref().ok().map(|it| it.counters["archive_runs"])
 }
 

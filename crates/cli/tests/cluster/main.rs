@@ -50,6 +50,7 @@ mod memory;
 mod migration;
 mod misleading;
 mod missed_epochs;
+mod names;
 mod node_masters;
 mod observe;
 mod old_files;

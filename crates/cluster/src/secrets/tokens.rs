@@ -37,6 +37,9 @@ pub struct Grant {
     /// The wallets whose ids it may use, beside those that it may debit.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub owners: Vec<Wallets>,
+    /// The only wallets that it may read, beside those that it may debit. Without a list it may read all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reads: Option<Vec<Wallets>>,
     /// A payer's that may post past a limit or a freeze.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub privileged: bool,
@@ -122,6 +125,7 @@ impl Grant {
             expires: None,
             debits: None,
             owners: Vec::new(),
+            reads: None,
             privileged: false,
         }
     }
@@ -132,12 +136,15 @@ impl Grant {
 
     /// All of it, for the digest of the file's history.
     fn identity(&self) -> String {
-        let Self { epoch, name, role, sha256, expires, debits, owners, privileged } = self;
+        let Self { epoch, name, role, sha256, expires, debits, owners, reads, privileged } = self;
         let expires = expires.map_or(String::new(), |it| it.to_string());
         let debits = Vec::from_iter(debits.iter().flatten().map(Wallets::to_string)).join(",");
         let privileged = if *privileged { " privileged" } else { "" };
         let owners: String = owners.iter().map(|it| format!(" owner {it}")).collect();
-        format!("token {epoch} {name} {role} {sha256} {expires} {debits}{privileged}{owners}\n")
+        let reads: String = reads.iter().flatten().map(|it| format!(" reads {it}")).collect();
+        format!(
+            "token {epoch} {name} {role} {sha256} {expires} {debits}{privileged}{owners}{reads}\n"
+        )
     }
 
     fn check(&self, epoch: u32) -> Result<(), String> {
@@ -153,6 +160,12 @@ impl Grant {
             // An operator could give itself another token.
             () if ranges.is_some() && self.role != Role::Payer => {
                 "limits what it debits, which only a payer's can".into()
+            }
+            () if self.reads.is_some() && self.role == Role::Operator => {
+                "limits what it reads, which an operator's cannot".into()
+            }
+            () if self.reads.as_ref().is_some_and(|it| !(1..=RANGES_MAX).contains(&it.len())) => {
+                format!("must list 1 to {RANGES_MAX} ranges of wallets to read")
             }
             () if self.privileged && !self.role.includes(Role::Payer) => {
                 "is privileged, but its role makes no postings".into()

@@ -23,6 +23,7 @@ use super::console::{self, Console};
 use super::metrics;
 use crate::Node;
 use crate::port::{self, Accepted, Place, Socket, exposes_token};
+use crate::service::ConsoleReads;
 
 /// Of a request's head, and of answers that wait to be sent.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -33,11 +34,17 @@ type Response = hyper::Response<Bytes>;
 struct Site {
     node: Arc<Node>,
     console: Console,
+    reads: ConsoleReads,
 }
 
-pub async fn listen(node: Arc<Node>, listener: TcpListener, backup: Option<Location>) {
+pub async fn listen(
+    node: Arc<Node>,
+    listener: TcpListener,
+    backup: Option<Location>,
+    reads: ConsoleReads,
+) {
     let port = node.ports.http.clone();
-    let site = Arc::new(Site { node, console: Console::new(backup.map(BackupWatch::new)) });
+    let site = Arc::new(Site { node, reads, console: Console::new(backup.map(BackupWatch::new)) });
     let serve = move |socket, accepted: Accepted| {
         let site = site.clone();
         async move {
@@ -82,21 +89,29 @@ impl Site {
     async fn answer(&self, request: Request<Incoming>, place: &Arc<Place>) -> Response {
         let token = request.headers().get(header::AUTHORIZATION).and_then(token_of);
         self.node.expire_due_tokens();
-        let permit = self.node.access.permit_for(token.as_deref());
-        if let Err(why) = permit.map(|it| place.identify(it.role.budget(), it.id)) {
-            place.deny();
-            let mut response = respond(StatusCode::UNAUTHORIZED, TEXT, format!("{why}\n"));
-            let challenge = "Basic realm=\"Meridian: the password is the auditor's token\"";
-            response
-                .headers_mut()
-                .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static(challenge));
-            return response;
-        }
+        let permit = match self.node.access.permit_for(token.as_deref()) {
+            Ok(permit) => permit,
+            Err(why) => {
+                place.deny();
+                let mut response = respond(StatusCode::UNAUTHORIZED, TEXT, format!("{why}\n"));
+                let challenge = "Basic realm=\"Meridian: the password is the auditor's token\"";
+                response
+                    .headers_mut()
+                    .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static(challenge));
+                return response;
+            }
+        };
+        place.identify(permit.role.budget(), permit.id);
         if request.method() != Method::GET {
             return respond(StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port is read-only\n");
         }
         let ok = StatusCode::OK;
         match request.uri().path() {
+            "/metrics" | "/overview.json" if !permit.reads_all() => respond(
+                StatusCode::FORBIDDEN,
+                TEXT,
+                "this token may read only some wallets: try /find\n",
+            ),
             "/metrics" => {
                 let page = metrics::render(&self.node, self.console.backup.as_ref()).await;
                 respond(ok, "text/plain; version=0.0.4", page)
@@ -104,6 +119,12 @@ impl Site {
             "/" => respond(ok, "text/html; charset=utf-8", console::PAGE),
             "/console.css" => respond(ok, "text/css; charset=utf-8", console::STYLE),
             "/console.js" => respond(ok, "text/javascript; charset=utf-8", console::SCRIPT),
+            "/find" => respond(ok, "text/html; charset=utf-8", console::FIND_PAGE),
+            "/find.js" => respond(ok, "text/javascript; charset=utf-8", console::FIND_SCRIPT),
+            path if path.starts_with(meridian_rest::PREFIX) => {
+                let target = request.uri().path_and_query().map_or(path, |it| it.as_str());
+                self.reads.get(target, permit, place).await
+            }
             "/favicon.ico" => respond(StatusCode::NO_CONTENT, TEXT, ""),
             "/overview.json" => match self.console.overview(&self.node).await {
                 Ok(overview) => respond(ok, "application/json", overview),

@@ -13,12 +13,15 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use arc_swap::ArcSwap;
 use meridian_api::status_of;
 use meridian_cluster::{Change, ClusterFile, Grant, Role, TokenHash, Wallets, epoch_of, hash_of};
-use meridian_model::{Identity, Invalid, Kind, PlainTransfer, Refusal, Request, Transfer};
+use meridian_model::{
+    Identity, Invalid, Kind, Outcome, PlainTransfer, Refusal, Request, Transfer, Verdict, WalletId,
+};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tonic::Status;
 
 use super::meters::{Caller, Share};
+use super::methods::Rules;
 use super::scope::{Scope, WalletSet};
 use crate::port::TokenId;
 
@@ -61,6 +64,8 @@ pub struct Permit {
     /// Of the token, if it has one.
     pub hash: Option<TokenHash>,
     scope: Option<Scope>,
+    /// Without a list it may read every wallet.
+    reads: Option<WalletSet>,
     /// Its postings may pass a limit or a freeze.
     is_privileged: bool,
     expires: Option<u32>,
@@ -83,6 +88,7 @@ impl Permit {
             role,
             hash: None,
             scope: None,
+            reads: None,
             is_privileged,
             expires: None,
             end,
@@ -102,6 +108,8 @@ impl Permit {
             role: grant.role,
             hash: grant.hash(),
             scope: grant.debits.as_ref().map(scope),
+            reads: (grant.reads.as_ref())
+                .map(|it| WalletSet::of(it.iter().chain(grant.debits.iter().flatten()))),
             is_privileged: grant.privileged || grant.role == Role::Operator,
             expires: grant.expires,
             end: watch::Sender::new(None),
@@ -128,6 +136,15 @@ impl Permit {
         });
     }
 
+    pub fn check_rules(&self, rules: &Rules) -> Result<(), Status> {
+        if !self.reads_all() && !rules.heeds_read_limits {
+            let why =
+                format!("`{}` may read only some wallets, and this call tells of all", self.name);
+            return Err(Status::permission_denied(why));
+        }
+        self.check_role(rules.role)
+    }
+
     pub fn check_role(&self, needed: Role) -> Result<(), Status> {
         if !self.role.includes(needed) {
             let (name, held) = (&self.name, self.role);
@@ -141,12 +158,44 @@ impl Permit {
         Ok(())
     }
 
-    /// Every request that can move money or change terms passes here, whichever way it came.
+    #[inline]
+    pub fn reads_all(&self) -> bool {
+        self.reads.is_none()
+    }
+
+    #[inline]
+    pub fn may_read(&self, wallet: WalletId) -> bool {
+        self.reads.as_ref().is_none_or(|reads| reads.contains(wallet))
+    }
+
+    /// What became of the ids that it may use.
+    pub fn may_look_up(&self, owner: WalletId) -> bool {
+        self.may_read(owner) || self.scope.as_ref().is_some_and(|it| it.owners.contains(owner))
+    }
+
+    /// A decline tells of the wallet that it names, so it is not shown to those that it would have paid.
+    pub fn may_see(&self, transfer: &Transfer, outcome: Outcome) -> bool {
+        self.may_look_up(transfer.identity.owner)
+            || match outcome.verdict {
+                Verdict::Confirmed => transfer.legs.iter().any(|leg| self.may_read(leg.wallet)),
+                Verdict::Declined { wallet } => self.may_read(wallet),
+            }
+    }
+
+    pub fn check_reads(&self, wallets: &[WalletId]) -> Result<(), Invalid> {
+        let Some(reads) = &self.reads else { return Ok(()) };
+        let denied = wallets.iter().find(|&&wallet| !reads.contains(wallet));
+        denied.map_or(Ok(()), |&wallet| Err(Invalid::ReadDenied { wallet }))
+    }
+
+    /// Every request that can move money or change terms passes here, whichever way it came. So does every read
+    /// in a batch or by the short way.
     #[inline]
     pub fn check_request(&self, request: &Request) -> Result<(), Invalid> {
         // With no wildcard, so that no new kind of request passes by mistake.
         let transfer = match request {
             Request::Transfer(transfer) => transfer,
+            Request::Balances { wallets, .. } => return self.check_reads(wallets),
             Request::Now
             | Request::Open { .. }
             | Request::OpenNamed { .. }
@@ -155,7 +204,6 @@ impl Permit {
             | Request::Line(..)
             | Request::Wallets { .. }
             | Request::Settled { .. }
-            | Request::Balances { .. }
             | Request::Scan { .. } => return Ok(()),
         };
         if let Some(plain) = transfer.plain() {
@@ -362,6 +410,15 @@ pub fn require<T>(request: &tonic::Request<T>, needed: Role) -> Result<(), Statu
     let permit = &request.extensions().get::<Caller>().expect("it is behind `Access`").permit;
     permit.check_live()?;
     permit.check_role(needed)
+}
+
+pub fn denied(why: Invalid) -> Status {
+    Status::permission_denied(why.to_string())
+}
+
+pub fn require_reads<T>(request: &tonic::Request<T>, wallets: &[WalletId]) -> Result<(), Status> {
+    let permit = &request.extensions().get::<Caller>().expect("it is behind `Access`").permit;
+    permit.check_reads(wallets).map_err(denied)
 }
 
 #[cfg(test)]

@@ -101,7 +101,7 @@ impl<L: Fn(Option<WalletId>) -> usize, K: FnMut(&Request) -> Option<Metered>> It
     #[inline(always)]
     fn small(&mut self, tag: u64, request: SmallRequest, conditions: Conditions) {
         let is_permitted = match request {
-            SmallRequest::Read(_) => true,
+            SmallRequest::Read(_) => self.deal.caller.permit.reads_all(),
             SmallRequest::Transfer(transfer) => {
                 self.deal.caller.permit.check_plain(transfer).is_ok()
             }

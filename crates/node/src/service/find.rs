@@ -4,7 +4,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{pb, status_of};
 use meridian_model::feed::{Event, Kind};
 use meridian_model::find::{FOUND_ROWS_MAX, Search, snapshot_for};
-use meridian_model::{Position, Sharding};
+use meridian_model::{Position, Sharding, check_key};
 use tonic::Status;
 
 use super::deadline::Deadline;
@@ -19,26 +19,39 @@ pub async fn find(
     sharding: Sharding,
     pb::FindRequest { key, at, after, seen }: pb::FindRequest,
 ) -> Result<pb::FindReply, Status> {
-    let after = after.map(Position::try_from).transpose()?;
-    let mut search = Search::new(&key, after).map_err(status_of)?;
-    let read = pb::BalancesRequest { wallets: vec![], at, seen };
+    let mut after = after.map(Position::try_from).transpose()?;
+    check_key(&key).map_err(status_of)?;
+    let (permit, read) = (caller.permit.clone(), pb::BalancesRequest { wallets: vec![], at, seen });
     let mut snapshot = Snapshot::pick(caller, deadline, read).await?;
     snapshot.at = snapshot_for(at.unwrap_or_default().try_into()?, snapshot.at);
-    let (snapshot, scan) = (&snapshot, search.scan());
+    let visible = |event: &Event| match &event.kind {
+        Kind::Decided { transfer, outcome, .. } if permit.may_see(transfer, *outcome) => {
+            Some((pb::event::Decided::new(transfer, *outcome), event.position))
+        }
+        _ => None,
+    };
+    // A page goes on from its last row, since any other position could name what its caller may not see.
+    loop {
+        let search = search(&snapshot, sharding, Search::new(&key, after)).await?;
+        let (found, positions): (Vec<_>, Vec<_>) = search.found.iter().filter_map(visible).unzip();
+        if search.next.is_none() || !found.is_empty() {
+            let next = search.next.and(positions.last().copied()).map(Into::into);
+            return Ok(pb::FindReply { timestamp: snapshot.at.as_nanos(), found, next });
+        }
+        after = search.next;
+    }
+}
+
+async fn search<'a>(
+    snapshot: &Snapshot,
+    sharding: Sharding,
+    mut search: Search<'a>,
+) -> Result<Search<'a>, Status> {
+    let scan = search.scan();
     let pages = stream::iter(0..sharding.groups).map(|it| snapshot.page(it, scan, FOUND_ROWS_MAX));
     let mut pages = pages.buffer_unordered(GROUPS_AT_ONCE);
     while let Some(page) = pages.try_next().await? {
         search.add(page);
     }
-    let decided = |event: &Event| match &event.kind {
-        Kind::Decided { transfer, outcome, .. } => {
-            Some(pb::event::Decided::new(transfer, *outcome))
-        }
-        _ => None,
-    };
-    Ok(pb::FindReply {
-        timestamp: snapshot.at.as_nanos(),
-        found: search.found.iter().filter_map(decided).collect(),
-        next: search.next.map(Into::into),
-    })
+    Ok(search)
 }

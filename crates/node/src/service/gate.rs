@@ -111,7 +111,7 @@ impl Gate {
             Role::Auditor => api.auditors_thread.clone(),
             _ => api.thread_for_a_payer(),
         });
-        permit.check_role(rules.role)?;
+        permit.check_rules(rules)?;
         let encoding = head.encoding().map_or(0, |it| it.len());
         let long_bytes = CALL_BYTES + rules.bytes + path.len() + encoding;
         check_room(place, long_bytes)?;

@@ -9,7 +9,7 @@ use meridian_model::limits::Limit;
 use meridian_model::{Failure, Invalid, ReadAt, Reply, Request, Transfer};
 use tonic::{Response, Status, Streaming};
 
-use super::access::{caller, require};
+use super::access::{caller, denied, require, require_reads};
 use super::deadline::Deadline;
 use super::exchange::Exchange;
 use super::long::{LongReads, Parts, empty_audit_part};
@@ -55,7 +55,7 @@ async fn write(
 ) -> Answer<pb::TransferReply> {
     let request = Request::Transfer(transfer);
     let allowed = caller.permit.check_request(&request);
-    allowed.map_err(|denial| Status::permission_denied(denial.to_string()))?;
+    allowed.map_err(denied)?;
     transfer_reply(caller.ask_within(request, left, seen).await).map(Response::new)
 }
 
@@ -170,12 +170,14 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn balances(&self, call: Call<pb::BalancesRequest>) -> Answer<pb::BalancesReply> {
+        require_reads(&call, &call.get_ref().wallets)?;
         let (left, seen) = (Deadline::of(&call), call.get_ref().seen);
         let reply = caller(&call).ask_within(call.into_inner().try_into()?, left, seen).await;
         balances_reply(reply).map(Response::new)
     }
 
     async fn wallets(&self, call: Call<pb::WalletsRequest>) -> Answer<pb::WalletsReply> {
+        require_reads(&call, &call.get_ref().wallets)?;
         let pb::WalletsRequest { ref wallets, at, seen } = *call.get_ref();
         let read = pb::BalancesRequest { wallets: wallets.clone(), at, seen };
         let snapshot = Snapshot::pick(caller(&call), Deadline::of(&call), read).await?;
@@ -186,6 +188,7 @@ impl pb::ledger_server::Ledger for Ledger {
         &self,
         call: Call<pb::SettledBalancesRequest>,
     ) -> Answer<pb::SettledBalancesReply> {
+        require_reads(&call, &call.get_ref().wallets)?;
         let read = super::wallets::settled(caller(&call), Deadline::of(&call), call.into_inner());
         read.await.map(Response::new)
     }
@@ -207,6 +210,7 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn holds(&self, call: Call<pb::HoldsRequest>) -> Answer<pb::HoldsReply> {
+        require_reads(&call, &[call.get_ref().wallet])?;
         let pb::HoldsRequest { wallet, at, seen, after } = *call.get_ref();
         let read = pb::BalancesRequest { wallets: vec![wallet], at, seen };
         let snapshot = Snapshot::pick(caller(&call), Deadline::of(&call), read).await?;
@@ -246,6 +250,7 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn statement(&self, call: Call<pb::StatementRequest>) -> Answer<Self::StatementStream> {
+        require_reads(&call, &[call.get_ref().wallet])?;
         pass(&call, call.get_ref().seen).await?;
         let caller = caller(&call);
         let lines = call.get_ref().lines(self.long_reads.cursors).map_err(status_of)?;

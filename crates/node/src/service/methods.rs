@@ -5,6 +5,8 @@ use meridian_cluster::Role;
 pub struct Rules {
     /// The weakest token that may make it.
     pub role: Role,
+    /// A token that may read only some wallets may make it, since it tells of no others.
+    pub heeds_read_limits: bool,
     /// Another node may make it, with its certificate in place of a token.
     pub is_for_nodes: bool,
     /// Only a new host makes it, with an invitation in place of a token.
@@ -22,6 +24,7 @@ pub struct Rules {
 /// The decoder's buffer, and a decoded form that is as large.
 const PLAIN: Rules = Rules {
     role: Role::Auditor,
+    heeds_read_limits: false,
     is_for_nodes: false,
     is_for_joiners: false,
     ends_with_token: true,
@@ -43,7 +46,34 @@ impl Rules {
     }
 
     pub fn at(path: &str) -> Self {
-        match path.rsplit_once('/').map_or("", |(_, method)| method) {
+        let method = path.rsplit_once('/').map_or("", |(_, method)| method);
+        // Any other is denied, so that no new one is open by mistake.
+        let heeds_read_limits = matches!(
+            method,
+            "Transfer"
+                | "Apply"
+                | "Exchange"
+                | "Balances"
+                | "OpenWallets"
+                | "Now"
+                | "Routes"
+                | "GetClusterFile"
+                | "Lookup"
+                | "Wallets"
+                | "SettledBalances"
+                | "Holds"
+                | "Statement"
+                | "Find"
+                | "Resolve"
+                | "Check"
+                | "Watch"
+                | "ServerReflectionInfo"
+        );
+        Self { heeds_read_limits, ..Self::of(method) }
+    }
+
+    fn of(method: &str) -> Self {
+        match method {
             "Transfer" => Self { role: Role::Payer, ..WRITES },
             // The role depends on the operation.
             "Apply" => WRITES,

@@ -58,6 +58,7 @@ use tonic_health::server::HealthReporter;
 pub use access::Access;
 use company::Company;
 use gate::check_room;
+pub use json::console::ConsoleReads;
 use meters::Meters;
 use unary::Desk;
 
@@ -90,7 +91,7 @@ struct Api {
     auditors_thread: Arc<Handle>,
 }
 
-pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Result<()> {
+pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Result<ConsoleReads> {
     let acceptor = spawn_runtime("api-accept".into(), Default::default)?;
     let mark = |thread: &Handle| drop(thread.spawn(async { SERVES_CALLERS.set(true) }));
     let under_way = Arc::default();
@@ -143,9 +144,10 @@ pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Resul
         auditors_thread: Arc::new(auditors),
     });
     tokio::spawn(report_health(node.clone(), reporter));
+    let reads = ConsoleReads(api.clone());
     let serve = move |socket, accepted| connection::serve(api.clone(), socket, accepted);
     tokio::spawn(node.ports.api.clone().listen(port::adopt(listener)?, serve));
-    Ok(())
+    Ok(reads)
 }
 
 impl Api {

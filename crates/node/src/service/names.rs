@@ -2,6 +2,7 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Malformed, pb, status_of};
+use meridian_cluster::Role;
 use meridian_model::limits::PAGE_ROWS;
 use meridian_model::{
     Failure, GroupId, Invalid, NAMED_WALLETS, NAMES_MAX, NameOpening, NamedWallet, Page, ReadAt,
@@ -134,11 +135,15 @@ pub async fn resolve(
         return Err(status_of(Invalid::Oversized));
     }
     names.iter().try_for_each(|name| check_name(name)).map_err(status_of)?;
+    // A payer must be able to find those whom it pays.
+    let (permit, mut wallets) = (caller.permit.clone(), wallets);
+    wallets.retain(|&wallet| permit.may_read(wallet));
+    let is_shown = |it: &NamedWallet| permit.may_read(it.wallet) || permit.role != Role::Auditor;
     let resolver = &Resolver { caller, deadline, seen, sharding };
     let by_name = stream::iter(names).map(|it| resolver.by_name(it)).buffered(REQUESTS_AT_ONCE);
     let by_number = stream::iter(wallets).map(|it| resolver.by_number(it));
     let all: Vec<_> = by_name.chain(by_number.buffered(REQUESTS_AT_ONCE)).try_collect().await?;
-    let wallets = all.into_iter().flatten().map(Into::into).collect();
+    let wallets = all.into_iter().flatten().filter(is_shown).map(Into::into).collect();
     Ok(pb::NamesReply { wallets, ..Default::default() })
 }
 

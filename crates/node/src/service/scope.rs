@@ -43,7 +43,7 @@ impl WalletSet {
     }
 
     #[inline]
-    fn contains(&self, wallet: WalletId) -> bool {
+    pub fn contains(&self, wallet: WalletId) -> bool {
         let at = self.0.partition_point(|range| *range.end() < wallet);
         self.0.get(at).is_some_and(|range| range.contains(&wallet))
     }

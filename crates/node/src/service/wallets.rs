@@ -4,8 +4,8 @@
 use meridian_api::pb;
 use meridian_model::limits::{PAGE_ROWS, SMALL_READ_WALLETS};
 use meridian_model::{
-    Found, GroupId, Identity, LEGS_MAX, Page, Position, ReadAt, Reply, Request, Rows, Scan,
-    Sharding, Verdict, WalletId,
+    Failure, Found, GroupId, Identity, Invalid, LEGS_MAX, Page, Position, ReadAt, Reply, Request,
+    Rows, Scan, Sharding, Verdict, WalletId,
 };
 use meridian_time::Timestamp;
 use tonic::Status;
@@ -87,7 +87,16 @@ pub async fn lookup(
 ) -> Result<pb::LookupReply, Status> {
     let pb::LookupRequest { seen, with_remainder, .. } = request;
     let of = Identity::try_from(request)?;
-    let (timestamp, found) = match caller.ask_within(Request::Find(of), deadline, seen).await {
+    let reply = caller.ask_within(Request::Find(of), deadline, seen).await;
+    let may_be_told = match &reply {
+        Reply::Find { found: Found::Final(it), .. } => caller.permit.may_see(&it.0, it.1),
+        Reply::Failed(Failure::Refused(_)) => true,
+        _ => caller.permit.may_look_up(of.owner),
+    };
+    if !may_be_told {
+        return Err(super::access::denied(Invalid::ReadDenied { wallet: of.owner }));
+    }
+    let (timestamp, found) = match reply {
         Reply::Find { timestamp, found } => (timestamp, found),
         other => return Err(failure(other)),
     };

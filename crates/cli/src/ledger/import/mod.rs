@@ -17,7 +17,7 @@ use meridian_client::{Error, Role};
 use meridian_model::{Outcome, Verdict};
 use serde::Serialize;
 
-use super::json::Id;
+use super::json::ShownId;
 use super::{Failed, Session, progress};
 use crate::common::Usage;
 use order::Order;
@@ -33,7 +33,8 @@ const SLOW_CHAIN: usize = 5_000;
     id,from,to,amount,reference\n  7,1,2,50,order 7\n\n\
     In place of from, to and amount it may have legs, such as `1:-50 2:49 3:1`. Any other file is JSON Lines:\n\n  \
     {\"id\":7,\"legs\":[[1,-50],[2,50]],\"reference\":\"order 7\"}\n\n\
-    Both may give owner, currency and reference. Amounts are whole minor units. Nothing is sent if a row is malformed. \
+    Both may give owner, currency, reference, keys and metadata. In CSV the last two are JSON, as `export` writes them, \
+    and a column `key` gives a single key. A wallet may be @NAME. Amounts are whole minor units. Nothing is sent if a row is malformed. \
     It exits with 0 only if every row is confirmed."
 )]
 pub struct Import {
@@ -63,7 +64,8 @@ struct Report {
 #[derive(Serialize)]
 struct Problem {
     line: u64,
-    id: Id,
+    #[serde(flatten)]
+    id: ShownId,
     #[serde(flatten)]
     why: Failed,
 }
@@ -82,7 +84,7 @@ impl Report {
                 error.into()
             }
         };
-        self.problems.push(Problem { line: row.line, id: Id(row.transfer.identity.id), why });
+        self.problems.push(Problem { line: row.line, id: ShownId(row.transfer.identity.id), why });
     }
 }
 
@@ -111,7 +113,12 @@ impl fmt::Display for Report {
 impl Import {
     pub async fn run(self) -> anyhow::Result<()> {
         let faulty = |why| Usage(format!("{}: {why:#}\nNothing was sent.", self.file.display()));
-        let rows = rows::read(&self.file).map_err(faulty)?;
+        let mut rows = rows::read(&self.file);
+        while crate::wallet_words::need_looking_up() {
+            self.session.look_up_names().await?;
+            rows = rows::read(&self.file);
+        }
+        let rows = rows.map_err(faulty)?;
         let repeats = rows::count_repeats(&rows).map_err(faulty)?;
         let (client, _) = self.session.connect(Role::Payer)?;
         let transfers = rows.iter().map(|row| &row.transfer);

@@ -1,12 +1,13 @@
 //! Reads a file of transfers whole, so that nothing is sent if any row is faulty.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
-use meridian_model::{AskedLeg, Kind, Transfer, WalletId};
+use meridian_model::{AskedLeg, Kind, Memo, Transfer, WalletId};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -15,7 +16,7 @@ use crate::ledger::json::Id;
 use crate::ledger::pay::parse_leg;
 
 const COLUMNS: &str = "the header names id, and either from, to and amount, or legs. It may add \
-    owner, currency and reference. Commas, semicolons or tabs separate them";
+    owner, currency, reference, key, keys and metadata. Commas, semicolons or tabs separate them";
 
 pub struct Row {
     /// In the file, from 1.
@@ -41,16 +42,59 @@ fn whole<T: FromStr>(name: &str, text: &str) -> Result<T> {
     text.trim().parse().map_err(|_| anyhow!("{name} {text:?} is not a whole number that fits"))
 }
 
+fn wallet(name: &str, text: &str) -> Result<WalletId> {
+    match text.trim() {
+        word if word.starts_with('@') => {
+            crate::wallet_words::wallet(word).map_err(|why| anyhow!("{name} {text:?}: {why}"))
+        }
+        _ => whole(name, text),
+    }
+}
+
+fn memo(reference: &str, keys: &[String], Metadata(metadata): &Metadata) -> Result<Memo> {
+    let metadata = metadata.iter().map(|(name, value)| (name.as_str(), value.as_str()));
+    Ok(Memo::new(reference, keys.iter().map(String::as_str), metadata)?)
+}
+
+/// A map would drop an entry whose name comes twice.
+#[derive(Default)]
+struct Metadata(Vec<(String, String)>);
+
+impl<'de> Deserialize<'de> for Metadata {
+    fn deserialize<D: serde::Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        json.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> serde::de::Visitor<'de> for Metadata {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("an object of strings")
+    }
+
+    fn visit_map<A: serde::de::MapAccess<'de>>(self, mut object: A) -> Result<Self, A::Error> {
+        std::iter::from_fn(|| object.next_entry().transpose()).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+fn json_cell<T: Default + serde::de::DeserializeOwned>(name: &str, text: &str) -> Result<T> {
+    if text.trim().is_empty() {
+        return Ok(T::default());
+    }
+    serde_json::from_str(text).with_context(|| format!("the column {name} takes JSON"))
+}
+
 /// What both formats have. An optional field that is missing is empty.
 fn transfer(
     id: &str,
     mut legs: Vec<AskedLeg>,
     owner: &str,
     currency: &str,
-    reference: &str,
+    memo: Memo,
 ) -> Result<Transfer> {
     let is_given = |text: &str| !text.trim().is_empty();
-    let owner = is_given(owner).then(|| whole("owner", owner)).transpose()?;
+    let owner = is_given(owner).then(|| wallet("owner", owner)).transpose()?;
     let currency = is_given(currency).then(|| parse("currency", &currency.to_ascii_uppercase()));
     let Id(id) = parse("id", id)?;
     let currency = currency.transpose()?;
@@ -65,7 +109,7 @@ fn transfer(
         }
     }
     let kind = Kind::Transfer { legs, refunds: None, is_privileged: false };
-    Ok(Transfer::of_kind(id, owner, kind, None, reference.into())?)
+    Ok(Transfer::of_kind(id, owner, kind, None, memo)?)
 }
 
 fn plain_leg(wallet: WalletId, change: i64) -> AskedLeg {
@@ -83,6 +127,9 @@ struct Cells<'a> {
     owner: &'a str,
     currency: &'a str,
     reference: &'a str,
+    key: &'a str,
+    keys: &'a str,
+    metadata: &'a str,
 }
 
 impl Cells<'_> {
@@ -90,7 +137,7 @@ impl Cells<'_> {
         let legs = if self.legs.trim().is_empty() {
             let change: i64 = whole("amount", self.amount)?;
             ensure!(change > 0, "the amount must be above zero, in minor units such as cents");
-            let (from, to) = (whole("from", self.from)?, whole("to", self.to)?);
+            let (from, to) = (wallet("from", self.from)?, wallet("to", self.to)?);
             vec![plain_leg(from, -change), plain_leg(to, change)]
         } else {
             let others = [self.from, self.to, self.amount];
@@ -98,7 +145,10 @@ impl Cells<'_> {
             let leg = |word| parse_leg(word).map_err(|why| anyhow!("leg {word:?}: {why}"));
             self.legs.split_whitespace().map(leg).collect::<Result<_>>()?
         };
-        transfer(self.id, legs, self.owner, self.currency, self.reference)
+        let mut keys: Vec<String> = json_cell("keys", self.keys)?;
+        keys.extend(Some(self.key.trim()).filter(|it| !it.is_empty()).map(Into::into));
+        let memo = memo(self.reference, &keys, &json_cell("metadata", self.metadata)?)?;
+        transfer(self.id, legs, self.owner, self.currency, memo)
     }
 }
 
@@ -158,24 +208,33 @@ struct Object<'a> {
     owner: Option<&'a RawValue>,
     currency: Option<String>,
     reference: Option<String>,
+    keys: Option<Vec<String>>,
+    metadata: Option<Metadata>,
 }
 
 fn json_transfer(line: &str) -> Result<Transfer> {
-    fn text(value: &RawValue) -> &str {
-        value.get().trim_matches('"')
+    fn text(value: &RawValue) -> Cow<'_, str> {
+        match value.get() {
+            escaped if escaped.contains('\\') => {
+                serde_json::from_str(escaped).unwrap_or(escaped.into())
+            }
+            plain => plain.trim_matches('"').into(),
+        }
     }
     ensure!(
         line.starts_with('{'),
         "this is no JSON object. The name of a CSV file must end in .csv"
     );
-    let Object { op, id, legs, owner, currency, reference } = serde_json::from_str(line)?;
+    let Object { op, id, legs, owner, currency, reference, keys, metadata } =
+        serde_json::from_str(line)?;
     ensure!(op.is_none_or(|op| op == "transfer"), "only transfers can be imported");
-    let leg = |[wallet, change]: [&RawValue; 2]| {
-        Ok(plain_leg(whole("wallet", text(wallet))?, whole("change", text(change))?))
+    let leg = |[word, change]: [&RawValue; 2]| {
+        Ok(plain_leg(wallet("wallet", &text(word))?, whole("change", &text(change))?))
     };
     let legs = legs.into_iter().map(leg).collect::<Result<_>>()?;
     let [currency, reference] = [currency, reference].map(Option::unwrap_or_default);
-    transfer(text(id), legs, owner.map_or("", text), &currency, &reference)
+    let memo = memo(&reference, &keys.unwrap_or_default(), &metadata.unwrap_or_default())?;
+    transfer(&text(id), legs, &owner.map(text).unwrap_or_default(), &currency, memo)
 }
 
 fn from_json_lines(text: &str) -> Result<Vec<Row>> {

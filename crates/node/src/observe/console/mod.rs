@@ -1,4 +1,5 @@
-//! The read-only console: three static files, and the overview of the cluster that they draw.
+//! The read-only console: static files, and the overview of the cluster that they draw. The page that finds
+//! payments and wallets reads the API instead.
 //!
 //! Any node serves it. It asks the others for their status only while a browser is looking, and
 //! sends running totals: the page keeps the history and works out the rates.
@@ -25,6 +26,8 @@ use crate::lane::BOUNDS_MICROS;
 pub const PAGE: &str = include_str!("index.html");
 pub const STYLE: &str = include_str!("console.css");
 pub const SCRIPT: &str = include_str!("console.js");
+pub const FIND_PAGE: &str = include_str!("find.html");
+pub const FIND_SCRIPT: &str = include_str!("find.js");
 
 /// However many browsers look, the cluster is asked no more often than this.
 const FRESH: Duration = Duration::from_millis(500);
