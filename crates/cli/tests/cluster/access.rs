@@ -73,6 +73,7 @@ fn role_needed(path: &str) -> Role {
         // The role for an operation depends on its kind, which `payments.rs` tries.
         "Wallets" | "Holds" | "Apply" => Role::Auditor,
         "GetClusterFile" | "Feed" | "Draws" | "LostRecords" | "SettledBalances" => Role::Auditor,
+        "Find" | "Resolve" | "Names" => Role::Auditor,
         "Check" | "Watch" | "ServerReflectionInfo" => Role::Auditor,
         "Transfer" => Role::Payer,
         "OpenWallets" => Role::Registrar,
