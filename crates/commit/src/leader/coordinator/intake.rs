@@ -195,7 +195,6 @@ impl<B: Book> Leader<'_, B> {
         (sum == 0 && has_debit).then_some(())?;
         let transfers = &self.leadership.coordinator.transfers;
         let (key, legs) = (identity.to_key(transfers), first_leg..legs.len());
-        transfers.packed.prefetch(key.hash);
         identities.push(identity);
         rows.push(Candidate { batch: at, row, key, currency, legs, first_wallet });
         Some(())
@@ -210,6 +209,11 @@ impl<B: Book> Leader<'_, B> {
     ) {
         self.are_new(&all.identities, &mut all.are_new);
         self.find_all(&mut all.lookups);
+        self.leadership.coordinator.transfers.packed.fetch(all.rows.iter().map(|it| it.key.hash));
+        // What is held cannot be hinted at. In a loop of its own, one wallet's misses overlap with the next's.
+        for &(slot, _) in all.lookups.found.iter().flatten() {
+            std::hint::black_box(self.ledger.book.unspendable(slot, draft.stamp));
+        }
         for (candidate, &is_new) in all.rows.iter().zip(&all.are_new) {
             let offer @ (front, batch, _) = offers[candidate.batch];
             if !is_new

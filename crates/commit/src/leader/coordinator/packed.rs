@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use meridian_model::prefetch_beyond;
+use meridian_model::{fetch_each, prefetch_beyond};
 
 const WAYS: usize = 8;
 /// In place of the hash of a row that has left, or of an attempt that never was a row.
@@ -51,8 +51,8 @@ impl PackedTransfers {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, hash: u64) {
-        prefetch_beyond(&self.buckets[self.home(hash)], 0);
+    pub fn fetch(&self, hashes: impl Iterator<Item = u64>) {
+        fetch_each(hashes.map(|it| &self.buckets[self.home(it)]));
     }
 
     /// For [`Self::remove`].

@@ -17,6 +17,7 @@ use meridian_time::{Monotonic, Timestamp};
 use rand::Rng;
 
 use super::Leader;
+use super::pending::ToKey;
 use super::wallet_check::Asked;
 use crate::ledger::{Posting, PrepareNumber};
 
@@ -221,6 +222,8 @@ impl<B: Book> Leader<'_, B> {
         self.are_new(&identities, &mut are_new);
         self.find_all(&mut lookups);
         self.leadership.lookups = lookups;
+        let transfers = &self.leadership.coordinator.transfers;
+        transfers.packed.fetch(identities.iter().map(|it| it.to_key(transfers).hash));
         let (past, mut checked) = (self.lane.order.proved_past(self.lane.turn), None);
         for ((ShortRow { front, batch, row, .. }, identity), is_new) in
             rows.drain(..).zip(identities).zip(are_new)
