@@ -32,6 +32,7 @@ Two builds ran at the same time on a machine with a load of over 100, so only th
 | | looking up wallets and identities | 0.88 | 0.76 |
 | All, with [short rows](short-rows.md) and the book's lookups by the batch, in `meter --native` | the leaders' functions | 2.09 | 1.18 |
 | | all CPU | 12.07 | 10.75 |
+| Loads in place of long bursts of prefetches, against the same start in another pair | the leaders' functions | 2.03 | 1.13 |
 | Slices as columns, with short rows | bytes between nodes | 211 | 203 |
 
 By function in the second pair, releasing claims went from 0.51 to 0.22, committing own rows from 0.12 to 0.05, and slices from 0.19 to 0.09.
@@ -42,6 +43,13 @@ By function in the second pair, releasing claims went from 0.51 to 0.22, committ
 | Keep the linked lists, and fetch each claim's neighbours ahead | Not built. It is three or four lines for a posting at each end, where a lone claim now takes one and a half. |
 | The lone claim inside a 64-byte entry | Not built. Every read probes that table, and it would be eight times the size. Closing a gap would move whole lines. |
 | One claim for a wallet's run of rows in a section | Not built. Contention and settled reads need each claim, and would have to search the sections. |
+| Load each row's state, both of its lines, before votes, commits and follow-ups | Built and dropped. The leaders' functions took the same time, within 3%. |
+
+## What stands in the way
+The leaders' functions do not include the book's lookups, which take another 0.66 µs in that pair. Both are now flat: no instruction has over 3% of the leaders' samples, and the top ones are first touches of a turn.
+
+`hot-debit` puts every row through one lane. At 600,000/s on nine busy cores, the leader's own functions took about a quarter of that lane, and the runs' filters took 26%.
+A new identity costs a miss for each run of its book, and a hot book has up to 15 runs before its first merge. So the rate fell from 620,000/s to 410,000/s in eight seconds.
 
 ## Wrong guesses
 - *A pass may prefetch hundreds of lines.* This processor drops prefetches beyond about 24. The passes now load them instead.
