@@ -28,31 +28,37 @@ pub(super) fn broken_by_posting(wallet: WalletState, change: i64) -> Option<Rule
     }
 }
 
-/// The legs of an owner's record, which are read in step with its postings: both are by wallet.
+/// The legs of an owner's record, and what follows them.
 pub(super) struct Legs<'a> {
-    input: Unpacker<'a>,
-    left: u64,
-    sum: i128,
+    /// They are by wallet, like its postings.
+    pub all: &'a [Leg],
+    pub rest: Unpacker<'a>,
 }
 
 impl<'a> Legs<'a> {
     #[inline(always)]
-    pub fn of(content: &'a [u8]) -> Self {
-        let mut input = Unpacker(content);
-        Self { left: input.leg_count().unwrap_or(0), input, sum: 0 }
+    pub fn of(content: &'a [u8], all: &'a mut Vec<Leg>) -> Self {
+        let mut rest = Unpacker(content);
+        all.clear();
+        for _ in 0..rest.leg_count().unwrap_or(0) {
+            let Some(leg) = rest.leg() else { break };
+            all.push(leg);
+        }
+        Self { all, rest }
     }
 
+    /// Whether this is among the legs from `next` on, which it moves past it.
     #[inline(always)]
-    pub fn next(&mut self) -> Option<Leg> {
-        self.left = self.left.checked_sub(1)?;
-        self.input.leg().inspect(|leg| self.sum += i128::from(leg.change))
-    }
-
-    /// Whether this is among the legs that are left.
-    #[inline(always)]
-    pub fn skip_to(&mut self, wanted: Leg) -> bool {
-        while let Some(leg) = self.next() {
-            if leg == wanted {
+    pub fn skip_to(&self, next: &mut usize, wanted: Leg) -> bool {
+        let differs = |it: &Leg| (it.wallet != wanted.wallet) | (it.change != wanted.change);
+        // Which of a few it is cannot be foreseen, so the first steps take no branch.
+        for _ in 0..2 {
+            let leg = self.all.get((*next).min(self.all.len().wrapping_sub(1)));
+            *next += usize::from(leg.is_some_and(differs));
+        }
+        while let Some(leg) = self.all.get(*next) {
+            *next += 1;
+            if !differs(leg) {
                 return true;
             }
         }
@@ -60,14 +66,8 @@ impl<'a> Legs<'a> {
     }
 
     #[inline(always)]
-    pub fn sum_to_zero(&mut self) -> bool {
-        while self.next().is_some() {}
-        self.sum == 0
-    }
-
-    #[inline(always)]
-    pub fn rest(&self) -> Unpacker<'a> {
-        self.input
+    pub fn sum_to_zero(&self) -> bool {
+        self.all.iter().map(|it| i128::from(it.change)).sum::<i128>() == 0
     }
 }
 

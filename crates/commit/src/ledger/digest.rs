@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Position, Terms, WalletId, scatter};
+use meridian_model::{Position, Terms, WalletId, fetch_all, fetch_each, scatter};
 use meridian_protocol::ports::{
     Account, Book, PackedDecision, Slot, TallyKey, hash_words, posting_digest, tally_digest,
 };
@@ -22,7 +22,6 @@ use super::{Flaw, Ledger, OpenPrepare, Posting, State};
 /// So many wallets are read in one step, in about 0.15 ms. With fewer there would be so many sums
 /// that a posting would miss the cache for its own.
 const SEGMENT_WALLETS: Slot = 32_768;
-const READ_AHEAD: Slot = 64;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Digests {
@@ -40,28 +39,32 @@ fn weight(slot: Slot, wallet: WalletId) -> u64 {
     scatter(wallet ^ u64::from(slot) << 32) | 1
 }
 
-/// It is linear in the balance, so a posting can update it without looking at the balance.
-#[inline(always)]
-fn wallet_digest(slot: Slot, account: Account) -> u128 {
-    let Account { wallet, terms, opened_at, balance } = account;
+/// What a wallet's terms add to its balance, in its digest.
+#[inline]
+fn terms_digest(terms: Terms, opened_at: Timestamp) -> u128 {
     let [a, b, c] = terms.currency.0;
     let currency = u32::from_le_bytes([a, b, c, 0]).into();
     let fields = [terms.opening_balance, terms.overdraft_limit, opened_at.as_nanos(), currency];
     let add = |sum: u128, (field, n): (i64, u64)| {
         sum.wrapping_add((field as u128).wrapping_mul((scatter(n) | 1).into()))
     };
-    let row = fields.into_iter().zip(1..).fold(balance as u128, add);
-    row.wrapping_mul(weight(slot, wallet).into())
+    fields.into_iter().zip(1..).fold(0, add)
+}
+
+/// It is linear in the balance, so a posting can update it without looking at the balance.
+#[inline(always)]
+fn wallet_digest(slot: Slot, (wallet, balance): (WalletId, i64), terms: u128) -> u128 {
+    terms.wrapping_add(balance as u128).wrapping_mul(weight(slot, wallet).into())
 }
 
 impl Digests {
     pub(super) fn open(&mut self, opened_at: Timestamp, terms: Terms, wallets: &[WalletId]) {
+        let (balance, terms) = (terms.opening_balance, terms_digest(terms, opened_at));
         for &wallet in wallets {
             if self.wallets.is_multiple_of(SEGMENT_WALLETS) {
                 self.segments.push(0);
             }
-            let account = Account { wallet, terms, opened_at, balance: terms.opening_balance };
-            self.add(self.wallets, wallet_digest(self.wallets, account));
+            self.add(self.wallets, wallet_digest(self.wallets, (wallet, balance), terms));
             self.wallets += 1;
         }
     }
@@ -96,6 +99,14 @@ impl Digests {
         *sum = sum.wrapping_add(digest);
     }
 
+    #[inline(always)]
+    pub(super) fn fetch_sums(&self, slots: &[Slot]) {
+        if size_of_val(&self.segments[..]) <= 64 * slots.len() {
+            return fetch_all(&self.segments);
+        }
+        fetch_each(slots.iter().filter_map(|&slot| self.segments.get(segment_of(slot))));
+    }
+
     /// A book with no wallets has one, which is empty.
     pub fn segments(&self) -> usize {
         self.segments.len().max(1)
@@ -115,11 +126,16 @@ impl Digests {
         if book.wallets() != self.wallets {
             return Err("its book has other wallets than its log opened");
         }
-        let stored = self.slots(segment).map(|slot| {
-            book.prefetch(slot.wrapping_add(READ_AHEAD));
-            wallet_digest(slot, book.account(slot))
-        });
-        if stored.fold(0, u128::wrapping_add) != self.segments.get(segment).copied().unwrap_or(0) {
+        let (mut slots, mut stored, mut wallets) = (self.slots(segment), 0u128, vec![]);
+        while !slots.is_empty() {
+            let Account { terms, opened_at, .. } = book.account(slots.start);
+            let terms = terms_digest(terms, opened_at);
+            book.opened_together(slots.clone(), &mut wallets);
+            let digests =
+                wallets.iter().zip(&mut slots).map(|(&it, slot)| wallet_digest(slot, it, terms));
+            stored = digests.fold(stored, u128::wrapping_add);
+        }
+        if stored != self.segments.get(segment).copied().unwrap_or(0) {
             return Err("a wallet in its book is not what its log makes it");
         }
         require(
@@ -196,8 +212,8 @@ fn the_same_bit_flipped_in_two_balances_changes_their_sum() {
     let currency = meridian_model::Currency(*b"EUR");
     let terms = Terms { currency, opening_balance: 0, overdraft_limit: 0 };
     let sum = |balance| {
-        let account = |wallet| Account { wallet, terms, opened_at: Timestamp::ZERO, balance };
-        wallet_digest(0, account(7)).wrapping_add(wallet_digest(1, account(8)))
+        let terms = terms_digest(terms, Timestamp::ZERO);
+        wallet_digest(0, (7, balance), terms).wrapping_add(wallet_digest(1, (8, balance), terms))
     };
     for bit in 0..64 {
         assert_ne!(sum(5), sum(5 ^ 1 << bit), "bit {bit}");

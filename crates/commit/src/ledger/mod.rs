@@ -34,7 +34,7 @@ mod unchecked;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::section::Section;
-use meridian_model::{GroupId, Sharding};
+use meridian_model::{GroupId, Leg, Sharding};
 use meridian_protocol::ports::{Book, Breach, Decision, Serial};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
@@ -130,6 +130,8 @@ pub struct Ledger<B> {
     flaw: Option<Flaw>,
     /// Empty between entries.
     commits: Vec<(PrepareNumber, Timestamp)>,
+    /// Room for those of the transfer that is being posted.
+    legs: Vec<Leg>,
     torn_draws: restore::TornDraws,
 }
 
@@ -144,6 +146,7 @@ impl<B: Book> Ledger<B> {
             records_applied: 0,
             flaw: None,
             commits: vec![],
+            legs: vec![],
             torn_draws: Default::default(),
         }
     }

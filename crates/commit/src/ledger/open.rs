@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::GroupId;
 use meridian_model::section::Section;
+use meridian_model::{GroupId, fetch_all};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
 
@@ -19,12 +19,15 @@ use super::{Body, FLIPPED, Flaw, PrepareNumber, Prepared, Ring};
 
 /// A section that the log has gone so far past is unpacked, so that its last rows do not keep it all in memory.
 const SECTION_AGE_MAX: Span = Span::from_secs(1);
+const FETCHED_MAX: usize = 32;
 
 #[derive(Default)]
 pub struct OpenPrepares {
     singles: Ring<Prepared>,
     /// Some may have no row left, but not the first.
     sections: VecDeque<OpenSection>,
+    /// The first number of each, side by side. A search among the sections themselves would miss the cache at each step.
+    firsts: VecDeque<PrepareNumber>,
     rows_in_sections: usize,
     next: PrepareNumber,
     bytes: usize,
@@ -122,8 +125,32 @@ impl OpenPrepares {
     /// Its section and row, if it is in one.
     #[inline]
     fn place_of(&self, number: PrepareNumber) -> Option<(usize, usize)> {
-        let at = self.sections.partition_point(|it| it.first <= number).checked_sub(1)?;
+        let at = self.section_from(number)?;
         Some((at, self.sections[at].row_of(number)?))
+    }
+
+    /// The last that begins at or below it.
+    #[inline]
+    fn section_from(&self, number: PrepareNumber) -> Option<usize> {
+        self.firsts.partition_point(|&it| it <= number).checked_sub(1)
+    }
+
+    /// By the time of their Commits the sections have left the cache.
+    pub(super) fn fetch_sections<T>(&self, mut commits: &[(PrepareNumber, T)]) {
+        let (mut wanted, mut count) = ([0; FETCHED_MAX], 0);
+        while let [(number, _), rest @ ..] = commits
+            && count < FETCHED_MAX
+        {
+            commits = rest;
+            let Some(at) = self.section_from(*number) else { continue };
+            let numbers = self.firsts[at]..self.firsts.get(at + 1).copied().unwrap_or(self.next);
+            commits = &rest[rest.iter().take_while(|it| numbers.contains(&it.0)).count()..];
+            if !wanted[..count].contains(&at) {
+                (wanted[count], count) = (at, count + 1);
+            }
+        }
+        wanted[..count].iter().for_each(|&at| fetch_all(std::slice::from_ref(&self.sections[at])));
+        wanted[..count].iter().for_each(|&at| self.sections[at].fetch_contents());
     }
 
     /// If the first of these commits is of a section's row: that section, and all up to the first that is not of its rows.
@@ -161,6 +188,7 @@ impl OpenPrepares {
             section.rows.discard();
             while self.sections.front().is_some_and(|it| it.left() == 0) {
                 self.sections.pop_front();
+                self.firsts.pop_front();
             }
         }
         result
@@ -187,6 +215,7 @@ impl OpenPrepares {
         self.next += rows.len() as u64;
         self.rows_in_sections += rows.len();
         self.bytes += rows.bytes().len();
+        self.firsts.push_back(first);
         self.sections.push_back(OpenSection::new(first, head, rows));
     }
 
@@ -233,12 +262,14 @@ impl OpenPrepares {
         self.singles.tidy();
         if self.sections.is_empty() {
             self.sections.shrink_to(self.sections.capacity().min(64));
+            self.firsts.shrink_to(self.sections.capacity());
         }
         self.unpack_below(closed - SECTION_AGE_MAX)
     }
 
     pub(super) fn are_intact(&self) -> bool {
         self.singles.iter().all(|it| it.1.is_intact())
+            && self.firsts.iter().eq(self.sections.iter().map(|it| &it.first))
             && self.sections.iter().all(|it| it.left() == 0 || it.is_intact())
     }
 
@@ -268,7 +299,7 @@ impl OpenPrepares {
     ) -> impl Iterator<Item = (PrepareNumber, OpenPrepare<'_>)> {
         let singles = self.singles.iter_from(number);
         let mut singles = singles.map(|it| (it.0, OpenPrepare::of_single(it.1))).peekable();
-        let first = self.sections.partition_point(|it| it.first <= number).saturating_sub(1);
+        let first = self.section_from(number).unwrap_or(0);
         let rows = self.sections.range(first..).flat_map(move |section| {
             let view = move |row| (section.first + row as u64, OpenPrepare::of_row(section, row));
             section.rows_from(number).map(view)

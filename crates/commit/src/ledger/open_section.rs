@@ -2,8 +2,8 @@
 //!
 //! Its rows have consecutive numbers and stamps. Each means just what a record of its own would.
 
-use meridian_model::GroupId;
 use meridian_model::section::Section;
+use meridian_model::{GroupId, fetch_all};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
@@ -51,6 +51,31 @@ pub struct OpenSection {
     parity: u64,
 }
 
+pub struct States<'a> {
+    states: &'a mut [Timestamp],
+    left: &'a mut usize,
+    parity: &'a mut u64,
+}
+
+impl States<'_> {
+    /// The row goes if its Commit `IS_LOGGED`. Returns where it had been posted ahead of the log, or None if it was gone.
+    #[inline(always)]
+    pub fn commit<const IS_LOGGED: bool>(
+        &mut self,
+        row: usize,
+        timestamp: Timestamp,
+    ) -> Option<Option<Timestamp>> {
+        let (state, new) = (
+            self.states.get_mut(row).filter(|it| **it != GONE)?,
+            if IS_LOGGED { GONE } else { timestamp },
+        );
+        let earlier = std::mem::replace(state, new);
+        *self.parity ^= (earlier.as_nanos() ^ new.as_nanos()) as u64;
+        *self.left -= usize::from(IS_LOGGED);
+        Some((earlier != UNDECIDED).then_some(earlier))
+    }
+}
+
 impl OpenSection {
     #[inline]
     pub fn new(first: PrepareNumber, head: SectionHead, rows: Section) -> Self {
@@ -96,17 +121,23 @@ impl OpenSection {
         Some(self.states[row]).filter(|&it| it != UNDECIDED)
     }
 
-    /// The timestamp is at or above its stamp.
+    /// Its first number, its head, its rows, and the means to commit them.
     #[inline(always)]
-    pub fn set_committed(&mut self, row: usize, timestamp: Timestamp) {
-        let earlier = std::mem::replace(&mut self.states[row], timestamp);
-        self.parity ^= (earlier.as_nanos() ^ timestamp.as_nanos()) as u64;
+    pub fn parts(&mut self) -> (PrepareNumber, SectionHead, &Section, States<'_>) {
+        let Self { first, head, rows, states, left, parity } = self;
+        (*first, *head, rows, States { states, left, parity })
     }
 
     #[inline(always)]
     pub fn remove(&mut self, row: usize) {
-        self.set_committed(row, GONE);
-        self.left -= 1;
+        self.parts().3.commit::<true>(row, GONE);
+    }
+
+    /// All that a commit reads of it, besides itself.
+    #[inline]
+    pub fn fetch_contents(&self) {
+        fetch_all(&self.states);
+        fetch_all(self.rows.bytes());
     }
 
     /// The row as it would be had it come by itself.

@@ -3,7 +3,7 @@
 use meridian_model::packing::Unpacker;
 use meridian_model::{
     Action, Draw, DrawNote, GroupId, Identity, Kind, Leg, OpenHold, Position, Sharding, Step,
-    Transfer, WalletId, WalletState, prefetch_together,
+    Transfer, WalletId, WalletState,
 };
 use meridian_money::{ActionKind, fits_any_terms};
 use meridian_protocol::ports::{
@@ -105,7 +105,9 @@ fn may_pass_limit(content: &[u8], wallet: WalletId) -> bool {
 }
 
 /// So many Commits are fetched into the cache together.
-const COMMITS_AT_ONCE: usize = 64;
+const COMMITS_AT_ONCE: usize = 96;
+/// The Commits of a few sections come by turns, and each section is tested only once for all of them.
+const CHECKED_MAX: usize = 4;
 
 /// The parts of a ledger that a commit writes to. Its steps serve a Prepare in a section and a single one alike.
 struct Poster<'a, B> {
@@ -172,19 +174,40 @@ impl<B: Book> Poster<'_, B> {
         Ok(())
     }
 
-    /// For a transfer of our own, whose `content` comes with the bytes behind it too. Returns whether it may have a plan.
+    /// For a transfer of our own, whose `content` comes with the bytes behind it too. It is posted if it `is_new`,
+    /// and added to the sums if it `IS_LOGGED`. Returns whether a plan may be left to post.
+    #[inline(always)]
+    fn commit_own<const IS_LOGGED: bool>(
+        &mut self,
+        (position, serial, is_new): (Position, Serial, bool),
+        postings: impl Iterator<Item = Posting>,
+        (content, padded): (&[u8], &[u8]),
+        room: &mut Vec<Leg>,
+    ) -> Result<bool, Flaw> {
+        let legs = Legs::of(padded, room);
+        if is_new {
+            self.post_own(position, serial, postings, content, &legs)?;
+        }
+        let may_have_plan = is_new && legs.rest.may_have_plan();
+        if IS_LOGGED {
+            self.sum_own(position, room);
+        }
+        Ok(may_have_plan)
+    }
+
     #[inline(always)]
     fn post_own(
         &mut self,
         position @ Position { timestamp, identity }: Position,
         serial: Serial,
         postings: impl Iterator<Item = Posting>,
-        (content, padded): (&[u8], &[u8]),
-    ) -> Result<bool, Flaw> {
-        let (mut legs, rule) = (Legs::of(padded), Rule::BalancedLegs);
+        content: &[u8],
+        legs: &Legs,
+    ) -> Result<(), Flaw> {
+        let (mut next, rule) = (0, Rule::BalancedLegs);
         for posting in postings {
             let leg @ Leg { wallet, .. } = self.post(position, posting, content)?;
-            if !legs.skip_to(leg) {
+            if !legs.skip_to(&mut next, leg) {
                 self.note_breach(Breach { rule, wallet, timestamp })?;
             }
         }
@@ -195,18 +218,22 @@ impl<B: Book> Poster<'_, B> {
         self.digests.decide(&decision);
         self.book.decide_packed(&decision);
         super::labels::index_keys(self.book, self.digests, &decision);
-        Ok(legs.rest().may_have_plan())
+        Ok(())
     }
 
     /// For a commit of our own that is in the log.
     #[inline(always)]
-    fn sum_own(&mut self, position: Position, padded: &[u8]) {
-        let (mut legs, summing) = (Legs::of(padded), Summing::of(position));
-        while let Some(Leg { wallet, change }) = legs.next() {
-            if wallet != position.identity.owner
-                && let peer = self.sharding.group_of(wallet)
-                && peer != self.group
-            {
+    fn sum_own(&mut self, position: Position, legs: &mut [Leg]) {
+        // The owner's own leg may be anywhere, so it is left out without a branch.
+        let mut others = 0;
+        for at in 0..legs.len() {
+            legs[others] = legs[at];
+            others += usize::from(legs[at].wallet != position.identity.owner);
+        }
+        let summing = Summing::of(position);
+        for &Leg { wallet, change } in &legs[..others] {
+            let peer = self.sharding.group_of(wallet);
+            if peer != self.group {
                 self.agreement.add_to_sum(peer, summing.second, summing.hash_of(change));
             }
         }
@@ -235,80 +262,51 @@ impl<B: Book> Poster<'_, B> {
         }
     }
 
-    /// Each of these passes over a section's rows does one thing, so that its loop keeps all that it needs in registers.
-    #[inline(always)]
-    fn post_rows<const IS_LOGGED: bool>(
+    #[inline(never)]
+    fn post_rows<const IS_LOGGED: bool, const IS_OWN: bool>(
         &mut self,
         section: &mut OpenSection,
         commits: &[(PrepareNumber, Timestamp)],
+        room: &mut Vec<Leg>,
     ) -> Result<(), Flaw> {
-        let is_own = section.head.owner == self.group;
-        match is_own {
-            true => self.post_unposted::<true>(section, commits)?,
-            false => self.post_unposted::<false>(section, commits)?,
-        }
-        if IS_LOGGED {
-            match is_own {
-                true => self.sum_rows::<true>(section, commits),
-                false => self.sum_rows::<false>(section, commits),
-            }
-            for &(number, _) in commits {
-                section.remove(section.row_of(number).ok_or(NOT_OPEN)?);
-            }
-        }
-        Ok(())
-    }
-
-    #[inline(never)]
-    fn post_unposted<const IS_OWN: bool>(
-        &mut self,
-        section: &mut OpenSection,
-        commits: &[(PrepareNumber, Timestamp)],
-    ) -> Result<(), Flaw> {
-        for &(number, timestamp) in commits {
-            let (row, OpenSection { head, rows, .. }) =
-                ((number - section.first) as usize, &*section);
-            if !is_unposted(head.stamp_of(row), section.committed(row), timestamp)? {
-                continue;
-            }
-            let position = Position { timestamp, identity: rows.identity(row) };
-            if !IS_OWN {
-                for posting in postings_of(rows, row) {
-                    self.post(position, posting, &[])?;
-                }
-            } else if let (serial, content) = (head.attempt(rows, row).serial, rows.content(row))
-                && self.post_own(position, serial, postings_of(rows, row), content)?
-            {
-                self.add_tallies(number, position, content.0);
-            }
-            section.set_committed(row, timestamp);
-        }
-        Ok(())
-    }
-
-    #[inline(never)]
-    fn sum_rows<const IS_OWN: bool>(
-        &mut self,
-        OpenSection { first, head, rows, .. }: &OpenSection,
-        commits: &[(PrepareNumber, Timestamp)],
-    ) {
+        let (first, head, rows, mut states) = section.parts();
         for &(number, timestamp) in commits {
             let row = (number - first) as usize;
-            let position = Position { timestamp, identity: rows.identity(row) };
-            match IS_OWN {
-                true => self.sum_own(position, rows.content(row).1),
-                false => self.sum_remote(head.owner, position, postings_of(rows, row)),
+            let earlier = states.commit::<IS_LOGGED>(row, timestamp).ok_or(NOT_OPEN)?;
+            let is_new = is_unposted(head.stamp_of(row), earlier, timestamp)?;
+            let (position, postings) =
+                (Position { timestamp, identity: rows.identity(row) }, postings_of(rows, row));
+            if IS_OWN {
+                let (serial, content) = (head.attempt(rows, row).serial, rows.content(row));
+                if self.commit_own::<IS_LOGGED>(
+                    (position, serial, is_new),
+                    postings,
+                    content,
+                    room,
+                )? {
+                    self.add_tallies(number, position, content.0);
+                }
+                continue;
+            }
+            for posting in postings {
+                if is_new {
+                    self.post(position, posting, &[])?;
+                }
+                if IS_LOGGED {
+                    self.sum_remote(head.owner, position, std::iter::once(posting));
+                }
             }
         }
+        Ok(())
     }
 }
 
 impl<B: Book> Ledger<B> {
     #[inline(always)]
-    fn poster(&mut self) -> (Poster<'_, B>, &mut OpenPrepares) {
+    fn poster(&mut self) -> (Poster<'_, B>, &mut OpenPrepares, &mut Vec<Leg>) {
         let State { prepared, digests, agreement, breach, .. } = &mut self.state;
         let (group, sharding, book) = (self.group, self.sharding, &mut self.book);
-        (Poster { group, sharding, book, digests, agreement, breach }, prepared)
+        (Poster { group, sharding, book, digests, agreement, breach }, prepared, &mut self.legs)
     }
 
     /// If their records `IS_LOGGED`, they are also added to the sums, and their Prepares are forgotten.
@@ -317,12 +315,15 @@ impl<B: Book> Ledger<B> {
         &mut self,
         commits: &[(PrepareNumber, Timestamp)],
     ) -> Result<(), Flaw> {
-        // The section that was last found intact, and how many commits have had their wallets fetched.
-        let (mut checked, mut done, mut fetched) = (None, 0, 0);
+        if commits.len() > 1 {
+            self.state.prepared.fetch_sections(commits);
+        }
+        // The sections that were last found intact, and how many commits have had their wallets fetched.
+        let (mut checked, mut done, mut fetched) = ([PrepareNumber::MAX; CHECKED_MAX], 0, 0);
         while done < commits.len() {
             if done == fetched {
                 fetched = commits.len().min(done + COMMITS_AT_ONCE);
-                prefetch_together(|| self.prefetch_wallets(&commits[done..fetched]));
+                self.fetch_wallets(&commits[done..fetched]);
             }
             let next = &commits[done..fetched];
             done += match self.state.prepared.run_at_start_of(next) {
@@ -340,15 +341,19 @@ impl<B: Book> Ledger<B> {
         &mut self,
         at: usize,
         commits: &[(PrepareNumber, Timestamp)],
-        checked: &mut Option<PrepareNumber>,
+        checked: &mut [PrepareNumber; CHECKED_MAX],
     ) -> Result<(), Flaw> {
-        let (mut poster, prepared) = self.poster();
+        let (mut poster, prepared, room) = self.poster();
         prepared.change_section(at, |section| {
-            require(
-                checked.replace(section.first) == Some(section.first) || section.is_intact(),
-                FLIPPED,
-            )?;
-            poster.post_rows::<IS_LOGGED>(section, commits)
+            if !checked.contains(&section.first) {
+                require(section.is_intact(), FLIPPED)?;
+                checked.rotate_right(1);
+                checked[0] = section.first;
+            }
+            match section.head.owner == poster.group {
+                true => poster.post_rows::<IS_LOGGED, true>(section, commits, room),
+                false => poster.post_rows::<IS_LOGGED, false>(section, commits, room),
+            }
         })?;
         if !self.state.rides.is_empty() {
             for &(number, timestamp) in commits {
@@ -364,7 +369,7 @@ impl<B: Book> Ledger<B> {
         number: PrepareNumber,
         timestamp: Timestamp,
     ) -> Result<(), Flaw> {
-        let (mut poster, open) = self.poster();
+        let (mut poster, open, room) = self.poster();
         let prepared = open.get_mut(number).ok_or(NOT_OPEN)?;
         require(prepared.is_intact(), FLIPPED)?;
         let &mut Prepared { attempt, stamp, ref body, committed } = prepared;
@@ -372,22 +377,26 @@ impl<B: Book> Ledger<B> {
             (is_unposted(stamp, committed, timestamp)?, attempt.owner == poster.group);
         let position = Position { timestamp, identity: body.identity() };
         let (postings, content) = (|| body.iter_postings(), body.content(|_| {}));
-        if is_new {
-            let may_have_plan = match is_own {
-                true => poster.post_own(position, attempt.serial, postings(), content)?,
-                false => postings()
-                    .try_for_each(|it| poster.post(position, it, content.0).map(drop))
-                    .map(|()| true)?,
-            };
-            if may_have_plan && !content.0.is_empty() {
-                poster.add_tallies(number, position, content.0);
+        let may_have_plan = if is_own {
+            poster.commit_own::<IS_LOGGED>(
+                (position, attempt.serial, is_new),
+                postings(),
+                content,
+                room,
+            )?
+        } else {
+            if is_new {
+                postings().try_for_each(|it| poster.post(position, it, content.0).map(drop))?;
             }
+            if IS_LOGGED {
+                poster.sum_remote(attempt.owner, position, postings());
+            }
+            is_new
+        };
+        if may_have_plan && !content.0.is_empty() {
+            poster.add_tallies(number, position, content.0);
         }
         if IS_LOGGED {
-            match is_own {
-                true => poster.sum_own(position, content.1),
-                false => poster.sum_remote(attempt.owner, position, postings()),
-            }
             open.remove(number);
         } else {
             prepared.committed = Some(timestamp);
@@ -396,25 +405,31 @@ impl<B: Book> Ledger<B> {
         if is_new { self.state.decided(self.group, number, Some(timestamp)) } else { Ok(()) }
     }
 
-    #[inline(always)]
-    fn prefetch_wallets(&self, mut commits: &[(PrepareNumber, Timestamp)]) {
-        let open = &self.state.prepared;
+    /// It lists the slots first, because only loads that lie close together overlap.
+    #[inline(never)]
+    fn fetch_wallets(&self, mut commits: &[(PrepareNumber, Timestamp)]) {
+        let (open, mut slots, mut count) = (&self.state.prepared, [0; 256], 0);
+        let mut add = |slot| {
+            slots[count % slots.len()] = slot;
+            count += 1;
+        };
         while let [(number, _), rest @ ..] = commits {
             let Some((at, run)) = open.run_at_start_of(commits) else {
                 let single = open.get(*number).filter(|it| it.committed.is_none());
-                single.inspect(|it| it.body.for_each_posting(|it| self.book.prefetch(it.slot)));
+                single.inspect(|it| it.body.for_each_posting(|it| add(it.slot)));
                 commits = rest;
                 continue;
             };
             let section @ OpenSection { first, rows, .. } = open.section(at);
             if section.committed((number - first) as usize).is_none() {
                 for &(number, _) in run {
-                    for posting in rows.postings((number - first) as usize) {
-                        self.book.prefetch(rows.slot(posting));
-                    }
+                    rows.postings((number - first) as usize).for_each(|it| add(rows.slot(it)));
                 }
             }
             commits = &commits[run.len()..];
         }
+        let slots = &slots[..count.min(slots.len())];
+        self.state.digests.fetch_sums(slots);
+        self.book.prefetch_all(slots);
     }
 }

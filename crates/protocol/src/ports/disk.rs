@@ -232,8 +232,17 @@ pub trait Book {
         found
             .extend(wallets.iter().map(|&it| self.find(it).map(|slot| (slot, self.account(slot)))));
     }
+    /// Replaces `wallets` with the ids and balances of the first of `slots`, and of some that follow it from one opening.
+    fn opened_together(&self, slots: Range<Slot>, wallets: &mut Vec<(WalletId, i64)>) {
+        let Account { wallet, balance, .. } = self.account(slots.start);
+        wallets.clear();
+        wallets.push((wallet, balance));
+    }
     /// Hints that `slot` is about to be used.
     fn prefetch(&self, _slot: Slot) {}
+    fn prefetch_all(&self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.prefetch(slot));
+    }
     /// Hints that [`Book::find`] is about to be called. It takes two cache misses, one after the
     /// other, so a batch is hinted whole with `step` 0 and then again with 1, which guesses the slot.
     fn prefetch_wallet(&self, _wallet: WalletId, _step: u8) -> Option<Slot> {

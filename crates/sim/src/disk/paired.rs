@@ -88,6 +88,13 @@ impl Book for NodeBook {
         });
     }
 
+    fn opened_together(&self, slots: Range<Slot>, wallets: &mut Vec<(WalletId, i64)>) {
+        match self.real() {
+            Some(real) => real.book.opened_together(slots, wallets),
+            None => self.model.opened_together(slots, wallets),
+        }
+    }
+
     fn are_new(&self, identities: &[Identity], are_new: &mut Vec<bool>) {
         let Some(RealBook { book, group, store }) = self.real() else {
             return self.model.are_new(identities, are_new);

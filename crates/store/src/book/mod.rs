@@ -205,9 +205,18 @@ impl meridian_engine::Book for Book {
         self.wallets.find_all(wallets, found);
     }
 
+    fn opened_together(&self, slots: Range<Slot>, wallets: &mut Vec<(WalletId, i64)>) {
+        self.wallets.opened_together(slots, wallets);
+    }
+
     #[inline]
     fn prefetch(&self, slot: Slot) {
         self.wallets.prefetch_row(slot);
+    }
+
+    #[inline]
+    fn prefetch_all(&self, slots: &[Slot]) {
+        self.wallets.fetch_rows(slots);
     }
 
     #[inline]

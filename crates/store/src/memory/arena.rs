@@ -9,6 +9,7 @@ use std::thread;
 
 use bytemuck::{Pod, Zeroable};
 use memmap2::{Advice, MmapMut};
+use meridian_model::fetch_each;
 use parking_lot::Mutex;
 
 /// A row's address comes from a table of its array's chunks. With small chunks that table leaves the cache, and
@@ -16,6 +17,8 @@ use parking_lot::Mutex;
 pub const CHUNK_BYTES: usize = 512 << 10;
 pub const CHUNK_LINES: usize = CHUNK_BYTES / size_of::<CacheLine>();
 const WRITE_AHEAD_BYTES: usize = 512;
+/// The processor's own prefetching stops at each small page of the host.
+pub const READ_AHEAD_BYTES: usize = 1_024;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const REGION_BYTES: usize = 16 << 20;
 /// The free chunks that are kept ready are half as many as are in use, within these bounds. A flood of transfers
@@ -178,6 +181,11 @@ impl<T: Pod> Arena<T> {
     #[inline(always)]
     pub fn prefetch(&self, index: u32) {
         self.place(index).inspect(|&row| meridian_model::prefetch_beyond(row, 0));
+    }
+
+    #[inline(always)]
+    pub fn fetch_all(&self, indexes: impl Iterator<Item = u32>) {
+        fetch_each(indexes.filter_map(|index| self.place(index)));
     }
 
     /// Returns the row's index.

@@ -5,23 +5,22 @@ use std::hash::BuildHasher;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable, bytes_of};
 use meridian_engine::{Decision, PackedDecision, Serial};
-use meridian_model::{Identity, Position, Verdict, prefetch_beyond};
+use meridian_model::{Identity, Position, Verdict, fetch_each, prefetch_beyond};
 use meridian_time::Timestamp;
 use siphasher::sip::SipHasher13;
 
 use super::FETCHED_AT_ONCE;
-use super::arena::Arena;
+use super::arena::{Arena, READ_AHEAD_BYTES};
 use super::index::HashIndex;
 use super::parity::{Flipped, parity, parity_of_word};
 use super::postings::Link;
-use super::sorting::sort;
+use super::sorting::{Order, sort};
 use crate::book::{Encoded, Firsts};
 use crate::codec::{self, unsign};
 use crate::host::Host;
 
 const PAGE_BYTES: usize = u16::MAX as usize;
 const ZONE_ROWS: u32 = 256;
-const PREFETCH_AHEAD: u32 = 12;
 /// Runs keep every hash. Even among 100 billion, only one new identity in 2,800 then finds its own.
 const HASH_BITS: u32 = 48;
 
@@ -50,7 +49,7 @@ impl IdentityHasher {
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, align(64))]
 struct Row {
     timestamp: i64,
     owner: u64,
@@ -184,40 +183,42 @@ impl Decisions {
         Ok(())
     }
 
-    /// Something of each row, by its number.
-    #[inline(always)]
-    fn map_rows<T>(&self, mut of: impl FnMut(u32, &Row) -> T) -> Vec<T> {
-        let mut all = Vec::with_capacity(self.len() as usize);
+    /// Returns the rows in the order of positions, and every identity's hash with its decision's timestamp, in order.
+    pub fn sorted(&self, hasher: IdentityHasher) -> (Vec<u64>, Vec<[u64; 2]>) {
+        let mut pairs = Vec::with_capacity(self.len() as usize);
         for rows in self.rows.slices() {
-            let first = all.len() as u32;
-            all.extend(rows.iter().enumerate().map(|(number, row)| of(first + number as u32, row)));
+            pairs.extend(rows.iter().map(|row| {
+                prefetch_beyond(row, READ_AHEAD_BYTES);
+                [hasher.hash(row.position().identity), unsign(row.timestamp)]
+            }));
         }
-        all
-    }
-
-    /// In the order of positions.
-    #[inline(always)]
-    pub fn by_position<E>(&self, mut take: impl FnMut(Unsaved) -> Result<(), E>) -> Result<(), E> {
-        let mut order = self.map_rows(|number, row| (unsign(row.timestamp), number));
-        let position = |it: &(u64, u32)| self.rows[it.1].position();
-        sort(&mut order, |it| it.0, |a, b| position(a).cmp(&position(b)));
-        for (at, &(_, number)) in order.iter().enumerate() {
-            order
-                .get(at + PREFETCH_AHEAD as usize)
-                .inspect(|it| prefetch_beyond(&self.rows[it.1], 0));
-            let row = &self.rows[number];
-            let (decision, padded) = self.packed(row);
-            take(Unsaved { decision, padded, own_posting: row.own_posting })?;
-        }
-        Ok(())
-    }
-
-    /// Every identity's hash with its decision's timestamp, in order.
-    pub fn by_hash(&self, hasher: IdentityHasher) -> Vec<[u64; 2]> {
-        let mut pairs =
-            self.map_rows(|_, row| [hasher.hash(row.position().identity), unsign(row.timestamp)]);
+        let mut order = Order::default();
+        order.words.extend(pairs.iter().map(|it| it[1]));
+        order.sort(|a, b| self.rows[a].position().cmp(&self.rows[b].position()));
         sort(&mut pairs, |it| it[0], |a, b| a[1].cmp(&b[1]));
-        pairs
+        (order.words, pairs)
+    }
+
+    /// For some of the [sorted](Self::sorted) rows.
+    #[inline(always)]
+    pub fn fetch(&self, order: &[u64]) {
+        self.rows.fetch_all(order.iter().map(|&it| Order::row(it)));
+    }
+
+    /// The same for their contents, once the rows have come. It returns their [`Unsaved::own_posting`].
+    #[inline(always)]
+    pub fn fetch_contents(&self, order: &[u64]) -> impl Iterator<Item = Link> {
+        let rows = order.iter().map(|&word| &self.rows[Order::row(word)]);
+        let content = |row: &Row| self.pages.get(row.page as usize)?.get(usize::from(row.start));
+        fetch_each(rows.clone().filter_map(content));
+        rows.map(|row| row.own_posting)
+    }
+
+    #[inline(always)]
+    pub fn unsaved(&self, word: u64) -> Unsaved<'_> {
+        let row = &self.rows[Order::row(word)];
+        let (decision, padded) = self.packed(row);
+        Unsaved { decision, padded, own_posting: row.own_posting }
     }
 }
 
@@ -259,9 +260,10 @@ impl DecisionIndex {
             for (hash, row) in hashes.iter_mut().zip(rows) {
                 row.is_intact().then_some(()).ok_or(Flipped)?;
                 *hash = self.hash(row.position().identity);
-                self.index.prefetch(*hash);
             }
-            for &hash in hashes.iter().take(rows.len()) {
+            let hashes = &hashes[..rows.len().min(FETCHED_AT_ONCE)];
+            self.index.fetch_all(hashes);
+            for &hash in hashes {
                 self.index.insert(hash, self.rows)?;
                 self.rows += 1;
             }
@@ -282,8 +284,8 @@ impl DecisionIndex {
         let mut hashes = [0; FETCHED_AT_ONCE];
         for (hash, &identity) in hashes.iter_mut().zip(identities) {
             *hash = self.hash(identity);
-            self.index.prefetch(*hash);
         }
+        self.index.fetch_all(&hashes[..identities.len()]);
         for (at, (&identity, is_new)) in identities.iter().zip(are_new).enumerate() {
             *is_new &= self.row_of(decisions, hashes[at], identity)?.is_none();
         }

@@ -126,14 +126,19 @@ impl<const PERCENT: usize> HashIndex<PERCENT> {
 
     /// What a search for it reads first.
     #[inline(always)]
-    pub fn place(&self, hash: u64) -> Option<&impl Sized> {
+    fn place(&self, hash: u64) -> Option<&Bucket> {
         let table = self.table(tag_of(hash));
         table.get(home(table, tag_of(hash)))
     }
 
     #[inline(always)]
     pub fn prefetch(&self, hash: u64) {
-        self.place(hash).inspect(|&it| meridian_model::prefetch_beyond(it, 0));
+        self.place(hash).inspect(|&it| meridian_model::prefetch(it));
+    }
+
+    #[inline(always)]
+    pub fn fetch_all(&self, hashes: &[u64]) {
+        meridian_model::fetch_each(hashes.iter().filter_map(|&hash| self.place(hash)));
     }
 
     #[inline(always)]

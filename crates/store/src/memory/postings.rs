@@ -6,12 +6,12 @@
 
 use bytemuck::{Pod, Zeroable, bytes_of};
 use meridian_engine::Slot;
-use meridian_model::{Identity, Position};
+use meridian_model::{Identity, Position, prefetch_beyond};
 use meridian_time::Timestamp;
 
-use super::arena::Arena;
+use super::arena::{Arena, READ_AHEAD_BYTES};
 use super::parity::{Flips, parity, parity_of_word};
-use super::sorting::sort_by_digits;
+use super::sorting::Order;
 
 pub const BLOCK: usize = 32;
 
@@ -19,7 +19,7 @@ pub const BLOCK: usize = 32;
 pub type Link = u32;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub struct Posting {
     pub timestamp: i64,
     pub change: i64,
@@ -29,6 +29,8 @@ pub struct Posting {
     pub previous: Link,
     owner: u64,
     id: [u64; 2],
+    /// A checkpoint and a read take the rows in no order, so each has one cache line.
+    padding: u64,
 }
 
 impl Posting {
@@ -36,11 +38,6 @@ impl Posting {
     #[inline]
     pub fn ceiling(&self) -> Timestamp {
         Timestamp::from_nanos(self.ceiling | i64::from(u8::MAX))
-    }
-
-    #[inline]
-    pub fn prefetch(&self) {
-        meridian_model::prefetch_whole(self);
     }
 
     #[inline]
@@ -86,7 +83,16 @@ impl Postings {
             ^ id[0]
             ^ id[1];
         let ceiling = ceiling ^ i64::from(parity_of_word(fields));
-        self.rows.push(Posting { timestamp, change, ceiling, slot, previous, owner, id })
+        self.rows.push(Posting {
+            timestamp,
+            change,
+            ceiling,
+            slot,
+            previous,
+            owner,
+            id,
+            padding: 0,
+        })
     }
 
     #[inline]
@@ -105,26 +111,25 @@ impl Postings {
         &self.rows[link]
     }
 
-    /// By rising slot, and each wallet's in their order of arrival.
-    pub fn by_wallet(&self) -> Vec<WalletOrder> {
-        let (mut order, mut slots) = (Vec::with_capacity(self.len() as usize), 0);
+    /// Any links will do.
+    #[inline(always)]
+    pub fn fetch_all(&self, links: impl Iterator<Item = Link>) {
+        self.rows.fetch_all(links);
+    }
+
+    /// By rising slot, which is the key, and each wallet's in their order of arrival.
+    pub fn by_wallet(&self) -> Vec<u64> {
+        let mut order = Order::default();
+        order.words.reserve(self.len() as usize);
         for rows in self.rows.slices() {
-            let first = order.len() as Link;
-            order.extend(rows.iter().enumerate().map(|(number, row)| {
-                slots |= row.slot;
-                WalletOrder { slot: row.slot, link: first + number as Link }
+            order.words.extend(rows.iter().map(|row| {
+                prefetch_beyond(row, READ_AHEAD_BYTES);
+                u64::from(row.slot)
             }));
         }
-        sort_by_digits(&mut order, Slot::BITS - slots.leading_zeros(), |it| it.slot.into());
-        order
+        order.sort_small();
+        order.words
     }
-}
-
-#[derive(Clone, Copy)]
-#[repr(align(8))]
-pub struct WalletOrder {
-    pub slot: Slot,
-    pub link: Link,
 }
 
 #[test]

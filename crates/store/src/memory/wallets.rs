@@ -9,11 +9,11 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, bytes_of};
 use meridian_engine::{Account, Posted, Slot};
-use meridian_model::{Currency, Position, Terms, Total, WalletId};
+use meridian_model::{Currency, Position, Terms, Total, WalletId, prefetch_beyond};
 use meridian_time::Timestamp;
 
 use super::FETCHED_AT_ONCE;
-use super::arena::Arena;
+use super::arena::{Arena, READ_AHEAD_BYTES};
 use super::index::HashIndex;
 use super::parity::{Flipped, parity, parity_of_word};
 use super::postings::{BLOCK, Link, Postings};
@@ -24,7 +24,8 @@ use crate::failure::ensure;
 const COUNT_UNIT: i64 = 1 << u8::BITS;
 const COUNT_MASK: i64 = (BLOCK as i64 - 1) * COUNT_UNIT;
 const LOW_BITS: i64 = BLOCK as i64 * COUNT_UNIT - 1;
-const PREFETCH_AHEAD: usize = 24;
+const LISTED_MAX: usize = 256;
+const PREFETCH_AHEAD: usize = 16;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -122,7 +123,12 @@ impl Wallets {
 
     #[inline]
     pub fn prefetch_row(&self, slot: Slot) {
-        self.rows.prefetch(slot);
+        self.rows.place(slot).inspect(|&row| meridian_model::prefetch(row));
+    }
+
+    #[inline]
+    pub fn fetch_rows(&self, slots: &[Slot]) {
+        self.rows.fetch_all(slots.iter().copied());
     }
 
     #[inline]
@@ -136,14 +142,12 @@ impl Wallets {
         for ids in ids.chunks(FETCHED_AT_ONCE) {
             let (mut hashes, mut slots) = ([0; FETCHED_AT_ONCE], [0; FETCHED_AT_ONCE]);
             let (hashes, slots) = (&mut hashes[..ids.len()], &mut slots[..ids.len()]);
-            for (hash, id) in hashes.iter_mut().zip(ids) {
-                *hash = self.hasher.hash_one(id);
-                self.index.prefetch(*hash);
-            }
+            hashes.iter_mut().zip(ids).for_each(|(hash, id)| *hash = self.hasher.hash_one(id));
+            self.index.fetch_all(hashes);
             for (slot, &hash) in slots.iter_mut().zip(&*hashes) {
                 *slot = self.note(self.index.find(hash, |_| true)).flatten().unwrap_or(Slot::MAX);
-                self.rows.prefetch(*slot);
             }
+            self.fetch_rows(slots);
             for wallet in slots.iter().filter_map(|&slot| self.rows.place(slot)) {
                 self.terms.prefetch(wallet.terms);
             }
@@ -178,6 +182,17 @@ impl Wallets {
             opened_at: Timestamp::from_nanos(opened_at),
             balance: wallet.balance,
         }
+    }
+
+    pub fn opened_together(&self, slots: Range<Slot>, wallets: &mut Vec<(WalletId, i64)>) {
+        let rows = self.rows.from(slots.start);
+        let rows = &rows[..rows.len().min(slots.len()).min(LISTED_MAX)];
+        let count = rows.iter().take_while(|it| it.terms == rows[0].terms).count();
+        wallets.clear();
+        wallets.extend(rows[..count].iter().map(|wallet| {
+            prefetch_beyond(wallet, READ_AHEAD_BYTES);
+            (self.checked(wallet).id, wallet.balance)
+        }));
     }
 
     /// The present total of the next few wallets of `slots`, which were opened together on `terms`.

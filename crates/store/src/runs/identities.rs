@@ -146,16 +146,14 @@ impl RunArchive {
         let union = sifter.union.as_ref().filter(|_| older.iter().any(|it| reaches(&it.0)));
         let runs = newer.iter().filter(|it| reaches(&it.0)).map(|it| &it.1);
         let mut sieves = union.map(|it| &it.1).into_iter().chain(runs).peekable();
-        let Some(sieve) = sieves.peek() else { return };
+        if sieves.peek().is_none() {
+            return;
+        }
         let (mut hashes, mut bits) = ([0; FETCHED_AT_ONCE], [[0; _]; FETCHED_AT_ONCE]);
         let hashes = &mut hashes[..identities.len()];
         hashes.iter_mut().zip(identities).for_each(|(hash, &it)| *hash = self.hasher.hash(it));
-        sieve.prefetch_all(hashes);
         bits.iter_mut().zip(&*hashes).for_each(|(bits, &hash)| *bits = bits_of(hash));
-        while let Some(sieve) = sieves.next() {
-            sieves.peek().inspect(|next| next.prefetch_all(hashes));
-            sieve.sift(hashes, &bits, doubts);
-        }
+        sieves.for_each(|sieve| sieve.sift(hashes, &bits, doubts));
     }
 
     /// The lines that must be read before the identity is known to be absent. None if a run's whole

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use meridian_model::{GroupId, prefetch_beyond};
+use meridian_model::{GroupId, fetch_each};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -122,15 +122,7 @@ impl Sieve {
 
     #[inline]
     pub fn prefetch(&self, hash: u64) {
-        self.prefetch_all(&[hash]);
-    }
-
-    #[inline(always)]
-    pub fn prefetch_all(&self, hashes: &[u64]) {
-        let Some(first) = self.words.all().first() else { return };
-        for &hash in hashes {
-            prefetch_beyond(first, bytes_of(line_of(hash, self.lines), self.width) as usize);
-        }
+        self.line(line_of(hash, self.lines)).first().inspect(|&it| meridian_model::prefetch(it));
     }
 
     #[inline]
@@ -143,6 +135,7 @@ impl Sieve {
     pub fn sift(&self, hashes: &[u64], bits: &[Line], doubts: &mut [bool]) {
         let (words, all) = (self.words.all(), hashes.iter().zip(bits).zip(doubts));
         let number = |hash| line_of(hash, self.lines) as usize;
+        fetch_each(hashes.iter().filter_map(|&hash| words.get(number(hash) * self.width)));
         if self.is_whole() {
             let lines = words.as_chunks::<LINE_WORDS>().0;
             all.for_each(|((&hash, bits), doubt)| {
