@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable, bytes_of};
 use meridian_engine::{Decision, PackedDecision, Serial};
-use meridian_model::{Identity, Position, Verdict, fetch_each, prefetch_beyond};
+use meridian_model::{Identity, Position, Verdict, prefetch_beyond};
 use meridian_time::Timestamp;
 use siphasher::sip::SipHasher13;
 
@@ -199,19 +199,19 @@ impl Decisions {
         (order.words, pairs)
     }
 
-    /// For some of the [sorted](Self::sorted) rows.
+    /// For one of the [sorted](Self::sorted) rows.
     #[inline(always)]
-    pub fn fetch(&self, order: &[u64]) {
-        self.rows.fetch_all(order.iter().map(|&it| Order::row(it)));
+    pub fn prefetch(&self, word: u64) {
+        self.rows.prefetch(Order::row(word));
     }
 
-    /// The same for their contents, once the rows have come. It returns their [`Unsaved::own_posting`].
+    /// The same for its content, once the row has come. It returns its [`Unsaved::own_posting`].
     #[inline(always)]
-    pub fn fetch_contents(&self, order: &[u64]) -> impl Iterator<Item = Link> {
-        let rows = order.iter().map(|&word| &self.rows[Order::row(word)]);
-        let content = |row: &Row| self.pages.get(row.page as usize)?.get(usize::from(row.start));
-        fetch_each(rows.clone().filter_map(content));
-        rows.map(|row| row.own_posting)
+    pub fn prefetch_content(&self, word: u64) -> Link {
+        let row = &self.rows[Order::row(word)];
+        let page = self.pages.get(row.page as usize).and_then(|it| it.first());
+        page.inspect(|&first| prefetch_beyond(first, row.start.into()));
+        row.own_posting
     }
 
     #[inline(always)]

@@ -133,7 +133,7 @@ impl<const PERCENT: usize> HashIndex<PERCENT> {
 
     #[inline(always)]
     pub fn prefetch(&self, hash: u64) {
-        self.place(hash).inspect(|&it| meridian_model::prefetch(it));
+        self.place(hash).inspect(|&it| meridian_model::prefetch_beyond(it, 0));
     }
 
     #[inline(always)]

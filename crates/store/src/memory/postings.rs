@@ -111,6 +111,12 @@ impl Postings {
         &self.rows[link]
     }
 
+    /// Any link will do.
+    #[inline(always)]
+    pub fn prefetch(&self, link: Link) {
+        self.rows.prefetch(link);
+    }
+
     /// Any links will do.
     #[inline(always)]
     pub fn fetch_all(&self, links: impl Iterator<Item = Link>) {

@@ -3,8 +3,12 @@
 
 use std::cmp::Ordering;
 
+use meridian_model::{fetch_all, prefetch_beyond};
+
 /// The counts of a digit, and a cache line for each of its values, fit the second level of cache.
 const DIGIT_BITS_MAX: u32 = 11;
+const PILE_BYTES: usize = 64 << 10;
+const PILE_BITS_MAX: u32 = 8;
 /// Fewer rows are sorted by comparing.
 const DEALT_MIN: usize = 128;
 /// An [`Order`] keeps a row's number in so many bits, below its key.
@@ -12,34 +16,77 @@ const ROW_BITS: u32 = 31;
 /// Fewer plain numbers are sorted by comparing.
 const NUMBERS_DEALT_MIN: usize = 512;
 
-/// Sorts by `key`, which has at most so many bits, in `PASSES` or fewer. Rows with equal keys keep their order.
+/// Sorts by `key`, which has at most so many bits. Rows with equal keys keep their order.
+///
+/// Dealing rows to thousands of places is quick only within the cache. So many rows are first dealt into a few piles.
 #[inline(always)]
 fn sort_by_digits<T: Copy, const PASSES: usize>(
     rows: &mut Vec<T>,
     spare: &mut Vec<T>,
     bits: u32,
-    key: impl Fn(&T) -> u64,
+    key: impl Fn(&T) -> u64 + Copy,
 ) {
     let Some(&any) = rows.first() else { return };
+    spare.resize(rows.len(), any);
+    let pile_bits =
+        bits_in((size_of_val(&rows[..]) / PILE_BYTES) as u64).min(PILE_BITS_MAX).min(bits);
+    if pile_bits < 2 {
+        return sort_pile::<_, PASSES>(rows, spare, bits, key);
+    }
+    let (bits, mut ends) = (bits - pile_bits, [0; 1 << PILE_BITS_MAX]);
+    let pile = |row: &T| (key(row) >> bits) as usize % (1 << PILE_BITS_MAX);
+    rows.iter().for_each(|row| ends[pile(row)] += 1);
+    deal(rows, spare, &mut ends, pile);
+    std::mem::swap(rows, spare);
+    ends.into_iter().fold(0, |start, end| {
+        let pile = &mut rows[start as usize..end as usize];
+        fetch_all(pile);
+        sort_pile::<_, PASSES>(pile, &mut spare[..pile.len()], bits, key);
+        end
+    });
+}
+
+/// By the lowest `bits` of the key, which take at most `PASSES`.
+#[inline(never)]
+fn sort_pile<T: Copy, const PASSES: usize>(
+    rows: &mut [T],
+    spare: &mut [T],
+    bits: u32,
+    key: impl Fn(&T) -> u64,
+) {
+    if rows.len() < 2 {
+        return;
+    }
     let passes = bits.div_ceil(DIGIT_BITS_MAX);
     let width = bits.div_ceil(passes.max(1));
     let mask = ((1 << width) - 1) % (1 << DIGIT_BITS_MAX);
+    let digit = |row: &T, pass: u32| (key(row) >> (pass * width)) as usize & mask;
     let mut counts = [[0u32; 1 << DIGIT_BITS_MAX]; PASSES];
-    for key in rows.iter().map(&key) {
-        for (pass, counts) in (0..passes).zip(&mut counts) {
-            counts[(key >> (pass * width)) as usize & mask] += 1;
-        }
+    for row in &*rows {
+        (0..passes).zip(&mut counts).for_each(|(pass, counts)| counts[digit(row, pass)] += 1);
     }
-    spare.resize(rows.len(), any);
-    for (pass, places) in (0..passes).zip(&mut counts) {
-        places[..=mask].iter_mut().fold(0, |start, it| start + std::mem::replace(it, start));
-        let out = &mut spare[..];
-        for row in &*rows {
-            let place = &mut places[(key(row) >> (pass * width)) as usize & mask];
-            out[*place as usize] = *row;
-            *place += 1;
+    let (mut from, mut to) = (rows, spare);
+    for (pass, counts) in (0..passes).zip(&mut counts) {
+        deal(from, to, &mut counts[..=mask], |row| digit(row, pass));
+        (from, to) = (to, from);
+    }
+    if passes % 2 == 1 {
+        to.copy_from_slice(from);
+    }
+}
+
+/// Each digit's count becomes the end of its rows.
+#[inline(always)]
+fn deal<T: Copy>(from: &[T], to: &mut [T], counts: &mut [u32], digit: impl Fn(&T) -> usize) {
+    counts.iter_mut().fold(0, |start, it| start + std::mem::replace(it, start));
+    let has_few_piles = counts.len() <= 1 << PILE_BITS_MAX;
+    for row in from {
+        let place = &mut counts[digit(row)];
+        to[*place as usize] = *row;
+        if has_few_piles {
+            prefetch_beyond(&to[*place as usize], 128);
         }
-        std::mem::swap(rows, spare);
+        *place += 1;
     }
 }
 
@@ -132,7 +179,7 @@ pub fn sort<T: Copy>(
 
 #[test]
 fn numbers_of_every_spread_are_sorted() {
-    for (count, shift) in [0, 1, 127, 128, 512, 5_000]
+    for (count, shift) in [0, 1, 127, 128, 512, 5_000, 20_000]
         .into_iter()
         .flat_map(|it| (0..=64).map(move |shift| (it, shift)))
     {

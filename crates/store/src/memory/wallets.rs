@@ -123,7 +123,7 @@ impl Wallets {
 
     #[inline]
     pub fn prefetch_row(&self, slot: Slot) {
-        self.rows.place(slot).inspect(|&row| meridian_model::prefetch(row));
+        self.rows.prefetch(slot);
     }
 
     #[inline]

@@ -122,7 +122,9 @@ impl Sieve {
 
     #[inline]
     pub fn prefetch(&self, hash: u64) {
-        self.line(line_of(hash, self.lines)).first().inspect(|&it| meridian_model::prefetch(it));
+        self.line(line_of(hash, self.lines))
+            .first()
+            .inspect(|&it| meridian_model::prefetch_beyond(it, 0));
     }
 
     #[inline]

@@ -4,7 +4,7 @@ use std::hint::select_unpredictable;
 use std::io;
 
 use meridian_engine::{Slot, posting_digest};
-use meridian_model::{TransferId, Verdict, fetch_each};
+use meridian_model::{TransferId, Verdict, prefetch_beyond};
 use meridian_time::Timestamp;
 
 use super::{PostingsWriter, RunWriter, Totals};
@@ -18,15 +18,25 @@ use crate::runs::run::{DECISIONS, IDENTITIES, OPENINGS, Run};
 const FEW_POSTINGS: usize = 4;
 /// So many are fetched together, and stay in the first level of cache until they are written.
 const ROWS_AT_ONCE: usize = 128;
-const CACHED_POSTINGS_MAX: usize = 4_096;
+const PREFETCH_AHEAD: usize = 10;
 
-/// Of each posting, by its link.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Naming {
-    Named,
-    /// Its wallet has few postings. It stays named unless a decision says just what it does.
-    Optional,
-    Nameless,
+/// Some of a memtable's postings. It has a bit for each, so that it stays in the cache.
+struct Links(Vec<u64>);
+
+impl Links {
+    fn none_of(postings: usize) -> Self {
+        Self(vec![0; postings.div_ceil(64)])
+    }
+
+    #[inline(always)]
+    fn has(&self, link: u32) -> bool {
+        self.0.get(link as usize / 64).is_some_and(|word| word >> (link % 64) & 1 == 1)
+    }
+
+    #[inline(always)]
+    fn add_if(&mut self, link: u32, is_added: bool) {
+        self.0[link as usize / 64] |= u64::from(is_added) << (link % 64);
+    }
 }
 
 pub fn from_memtable(
@@ -42,9 +52,8 @@ pub fn from_memtable(
     })?;
     let (by_position, identities) = memtable.decisions.sorted(hasher);
     let order = memtable.postings.by_wallet();
-    let mut namings = namings_of(&order);
-    write_decisions(&mut run, memtable, &by_position, &mut namings)?;
-    write_postings(&mut run, &memtable.postings, &order, &namings)?;
+    let nameless = write_decisions(&mut run, memtable, &by_position, &of_quiet_wallets(&order))?;
+    write_postings(&mut run, &memtable.postings, &order, &nameless)?;
     let mut tallies = memtable.tallies.sums().into_iter();
     let sum = tallies.as_slice().iter().fold(0i64, |sum, it| sum.wrapping_add(it.1));
     run.tallies(sum, || Ok(tallies.next()))?;
@@ -59,61 +68,64 @@ pub fn from_memtable(
     })
 }
 
+/// Those are nameless if a decision says just what they do.
+///
 /// Wallets end at random, so this and the passes below take no branch at their ends.
 #[inline(never)]
-fn namings_of(order: &[u64]) -> Vec<Naming> {
-    let (mut namings, mut named_until) = (vec![Naming::Named; order.len()], 0);
+fn of_quiet_wallets(order: &[u64]) -> Links {
+    let (mut quiet, mut named_until) = (Links::none_of(order.len()), 0);
     for (at, &word) in order.iter().enumerate() {
         let later = order.get(at + FEW_POSTINGS);
         let has_many = later.is_some_and(|&it| Order::key(it) == Order::key(word));
         named_until = select_unpredictable(has_many, at + FEW_POSTINGS + 1, named_until);
-        namings[Order::row(word) as usize] =
-            select_unpredictable(at < named_until, Naming::Named, Naming::Optional);
+        quiet.add_if(Order::row(word), at >= named_until);
     }
-    namings
+    quiet
 }
 
+/// Returns the nameless postings.
 #[inline(never)]
 fn write_decisions(
     run: &mut RunWriter,
     Memtable { decisions, postings, .. }: &Memtable,
     order: &[u64],
-    namings: &mut [Naming],
-) -> io::Result<()> {
+    quiet: &Links,
+) -> io::Result<Links> {
     let (mut scratch, mut names) = (vec![], 0u64);
+    let mut all_nameless = Links::none_of(postings.len() as usize);
     let (mut lowest_id, mut highest_id, mut newest) = (TransferId::MAX, 0, run.summary.newest);
     run.table(DECISIONS, |table, run| {
-        for order in order.chunks(ROWS_AT_ONCE) {
-            decisions.fetch(order);
-            postings.fetch_all(decisions.fetch_contents(order).map(|link| {
-                select_unpredictable(namings.get(link as usize) == Some(&Naming::Optional), link, 0)
-            }));
-            for &word in order {
-                let Unsaved { decision, padded, own_posting } = decisions.unsaved(word);
-                let (position, mut nameless) = (decision.position, None);
-                let (mut row, tail) = DecisionRow::new(&decision, padded, &mut scratch);
-                if let Some(naming @ Naming::Optional) = namings.get_mut(own_posting as usize)
-                    && let posting @ &Posting { slot, change, .. } = postings.get(own_posting)
-                    && (posting.position(), decision.verdict) == (position, Verdict::Confirmed)
-                    && row.own_change(padded) == Some(change)
-                {
-                    (*naming, row, nameless) =
-                        (Naming::Nameless, row.with_nameless_posting(), Some(change));
-                    names = names.wrapping_add(posting_digest(slot, position, change));
-                }
-                run.out.digests.add_decision(&decision, nameless);
-                lowest_id = lowest_id.min(position.identity.id);
-                highest_id = highest_id.max(position.identity.id);
-                newest = position.timestamp;
-                table.push(&mut run.out, row.0, tail)?;
+        for (at, &word) in order.iter().enumerate() {
+            order.get(at + 2 * PREFETCH_AHEAD).inspect(|&&later| decisions.prefetch(later));
+            if let Some(&later) = order.get(at + PREFETCH_AHEAD) {
+                let link = decisions.prefetch_content(later);
+                postings.prefetch(select_unpredictable(quiet.has(link), link, 0));
             }
+            let Unsaved { decision, padded, own_posting } = decisions.unsaved(word);
+            let (position, mut nameless) = (decision.position, None);
+            let (mut row, tail) = DecisionRow::new(&decision, padded, &mut scratch);
+            if quiet.has(own_posting)
+                && !all_nameless.has(own_posting)
+                && let posting @ &Posting { slot, change, .. } = postings.get(own_posting)
+                && (posting.position(), decision.verdict) == (position, Verdict::Confirmed)
+                && row.own_change(padded) == Some(change)
+            {
+                all_nameless.add_if(own_posting, true);
+                (row, nameless) = (row.with_nameless_posting(), Some(change));
+                names = names.wrapping_add(posting_digest(slot, position, change));
+            }
+            run.out.digests.add_decision(&decision, nameless);
+            lowest_id = lowest_id.min(position.identity.id);
+            highest_id = highest_id.max(position.identity.id);
+            newest = position.timestamp;
+            table.push(&mut run.out, row.0, tail)?;
         }
         Ok(())
     })?;
     let summary = &mut run.summary;
     (summary.lowest_id, summary.highest_id, summary.newest) = (lowest_id, highest_id, newest);
     (summary.decisions, summary.names) = (decisions.len().into(), names);
-    Ok(())
+    Ok(all_nameless)
 }
 
 /// A posting, with what sorts it among its wallet's.
@@ -132,7 +144,7 @@ fn write_postings(
     run: &mut RunWriter,
     postings: &Postings,
     mut order: &[u64],
-    namings: &[Naming],
+    nameless: &Links,
 ) -> io::Result<()> {
     let (mut gathered, mut sorter) = (vec![], Sorter::default());
     run.postings(|table, totals, run| {
@@ -142,10 +154,10 @@ fn write_postings(
             let wallets;
             (wallets, order) =
                 order.split_at(last + order[last..].iter().take_while(is_same).count());
-            gather(postings, wallets, namings, &mut gathered);
+            gather(postings, wallets, nameless, &mut gathered);
             sorter.sort_wallets(&mut gathered);
             add_up(&mut gathered, totals, run)?;
-            write_gathered(run, table, &gathered)?;
+            write_gathered(run, table, &gathered, (postings, order))?;
         }
         Ok(())
     })
@@ -155,7 +167,7 @@ fn write_postings(
 fn gather<'a>(
     postings: &'a Postings,
     order: &[u64],
-    namings: &[Naming],
+    nameless: &Links,
     all: &mut Vec<Gathered<'a>>,
 ) {
     all.clear();
@@ -163,7 +175,7 @@ fn gather<'a>(
         postings.fetch_all(order.iter().map(|&it| Order::row(it)));
         all.extend(order.iter().map(|&word| {
             let posting @ &Posting { timestamp, change, .. } = postings.get(Order::row(word));
-            let is_named = namings[Order::row(word) as usize] != Naming::Nameless;
+            let is_named = !nameless.has(Order::row(word));
             Gathered { timestamp, sum: change, slot: Order::key(word), is_named, posting }
         }));
     }
@@ -218,24 +230,23 @@ fn add_up(gathered: &mut [Gathered], totals: &mut Totals, run: &mut RunWriter) -
     wallets.try_for_each(|&(slot, sum)| totals.push(&mut run.out, slot, sum))
 }
 
+/// Meanwhile it fetches the postings that are to be gathered `next`.
 #[inline(never)]
 fn write_gathered(
     run: &mut RunWriter,
     table: &mut PostingsWriter,
     gathered: &[Gathered],
+    (postings, next): (&Postings, &[u64]),
 ) -> io::Result<()> {
-    // A hot wallet's postings have left the cache again by now.
-    let is_long = gathered.len() > CACHED_POSTINGS_MAX;
-    for gathered in gathered.chunks(ROWS_AT_ONCE) {
-        if is_long {
-            fetch_each(gathered.iter().map(|it| it.posting));
-        }
-        for &Gathered { is_named, posting, sum, .. } in gathered {
-            let row = PostingRow::new(posting.slot, posting.position(), is_named, sum);
-            let written = run.out.digests.add_posting(row, posting.change);
-            run.summary.names = run.summary.names.wrapping_sub(written & row.nameless_mask());
-            table.push(&mut run.out, row.0, &[])?;
-        }
+    for (at, &Gathered { is_named, posting, sum, .. }) in gathered.iter().enumerate() {
+        // A hot wallet's postings have left the cache again by now.
+        gathered.get(at + PREFETCH_AHEAD).inspect(|later| prefetch_beyond(later.posting, 0));
+        let soon = (at + ROWS_AT_ONCE).wrapping_sub(gathered.len());
+        next.get(soon).inspect(|&&word| postings.prefetch(Order::row(word)));
+        let row = PostingRow::new(posting.slot, posting.position(), is_named, sum);
+        let written = run.out.digests.add_posting(row, posting.change);
+        run.summary.names = run.summary.names.wrapping_sub(written & row.nameless_mask());
+        table.push(&mut run.out, row.0, &[])?;
     }
     Ok(())
 }

@@ -73,7 +73,8 @@ impl<'a, const N: usize> Inputs<'a, N> {
     fn play(&self, a: usize, b: usize) -> (usize, usize) {
         let (a, b) = (a % INPUTS_MAX, b % INPUTS_MAX);
         let mut a_wins = self.prefixes[a] < self.prefixes[b];
-        if self.prefixes[a] == self.prefixes[b] {
+        // A test of both halves would load them as one, and wait until the two stores that made them are done.
+        if self.prefixes[a] as u64 == self.prefixes[b] as u64 {
             let (a, b) = (self.cursors[a].numbers(), self.cursors[b].numbers());
             a_wins = a.is_some_and(|a| b.is_none_or(|b| a <= b));
         }
