@@ -17,7 +17,18 @@ Random reads of one line, in ns, on a busy VM. The third level of cache is other
 | 16 MB, huge pages | 153 | 17 | 10 | 13 |
 | 1 GB, huge pages | 278 | 25 | 18 | 18 |
 
-So huge pages matter only for the large tables, and batches of 64 are enough.
+So huge pages matter only for the large tables, and batches of 64 are enough. Even huge pages get dearer with size, so the host probably maps them as small ones.
+
+That loop does nothing with a row, which hides a trap. With 20 ns of work for each row, a miss adds this much:
+
+| | 16 MB | 1 GB |
+|---|---|---|
+| A burst of 16, 64 or 256 prefetches, and then the work | 12, 60, 79 | 28, 30, 34 |
+| A burst of 64 prefetches, then a load of each, and then the work | 18 | 16 to 33 |
+| One prefetch in the work's loop, 16 rows ahead | 6 | 58 |
+
+We infer that the processor drops prefetches once about two dozen are under way. In a large table the page walks slow them down enough, but there a lone prefetch holds up the work behind it.
+So wallets, indexes and sieves are fetched in bursts of loads (`fetch_each`), and a checkpoint prefetches its memtable's rows from within its loops.
 
 ## How it was measured
 `scripts/meter --native --groups 6 --lanes 2 --wallets 12000000 --transfers 3000000 --unsaved-kib 49152` under `perf record`, with two builds running at the same time on a busy machine.
@@ -28,3 +39,13 @@ The figures are ns of CPU for a transfer on three nodes, summed by function. Cod
 | change | where | before | after |
 |---|---|---|---|
 | Chunks of 512 KiB, an index with no directory and one cache line for a search, and sieves in one piece | applying, finding wallets, checking ids | 3,150 | 2,297 |
+| A commit's sections and wallets are fetched in bursts, its legs are read once, and a segment is checked an opening at a time | applying | 1,411 | 1,250 |
+| Timestamps are sorted by all their digits, with the row's number in the same word. Postings are written in flat passes | checkpoints | 974 | 958 |
+
+The later rows are from runs with 9 million wallets, 1.6 million transfers and half the memtables.
+
+## What failed
+- **A burst of prefetches before each batch of a checkpoint.** 44% of the samples of the loop that followed were still on its first load. That is how the dropping was found.
+- **Gathering the leaders' prefetches into bursts** (`prefetch_together`) cost 300 ns more than making each where it arises.
+- **A byte for each posting, to say whether it is nameless.** With a million postings that table missed the cache, at 140 ns a transfer. It is now a bit.
+- **A special path for two legs.** Three transfers in ten have a fee, so its branch was as bad as the loop's.
