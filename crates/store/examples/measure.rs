@@ -310,17 +310,22 @@ fn measure_reads(lane: &[Group], end: Timestamp) {
             book.balance_at(0, end - ago).unwrap()
         });
     }
-    let (start, at) = (Instant::now(), end - Span::from_secs(30));
-    for from in (0..book.wallets()).step_by(1_024) {
-        if let Some(mut poll) = book.page_in(Read::Page(Scan::Totals { from }, at, 1_024)) {
-            while poll() != Paged::Done {
-                std::thread::yield_now();
+    for tenths in [9, 5, 0] {
+        let (start, at) = (Instant::now(), Timestamp::from_nanos(end.as_nanos() / 10 * tenths));
+        let (mut from, mut totals) = (0, vec![]);
+        while from < book.wallets() {
+            let page = Read::Page(Scan::Totals { from }, at, TOTALS_ROWS_MAX);
+            if let Some(mut poll) = book.page_in(page) {
+                while poll() != Paged::Done {
+                    std::thread::yield_now();
+                }
             }
+            let slots = from..book.wallets().min(from + TOTALS_ROWS_MAX);
+            from = book.add_up(slots, at, &mut totals).unwrap();
         }
-        let page = from..book.wallets().min(from + 1_024);
-        std::hint::black_box(page.map(|slot| book.balance_at(slot, at).unwrap()).sum::<i64>());
+        let (each, sum) = (start.elapsed() / book.wallets(), totals[0].fingerprint);
+        println!("an audit after {tenths} tenths of history, per wallet: {each:.1?} ({sum})");
     }
-    println!("an audit 30 s ago, per wallet: {:.1?}", start.elapsed() / book.wallets());
     let early =
         |random: &mut SmallRng| Timestamp::from_nanos(random.random_range(0..end.as_nanos() / 2));
     let commits =

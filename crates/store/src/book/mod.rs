@@ -8,6 +8,7 @@
 
 mod archive_scrub;
 mod archiving;
+mod audits;
 mod firsts;
 mod labels;
 mod mending;
@@ -43,9 +44,6 @@ pub(crate) use scrub::{SCRUB_BYTES_PER_SECOND, Scrub};
 pub(crate) use searches::Searches;
 use shelf::Edition;
 pub(crate) use shelf::{Services, Shelf};
-
-/// A page of totals ends once it has had to work out about this many balances from their history.
-const CHANGED_MAX: usize = 2_048;
 
 /// What lies behind the active memtable.
 struct Past {
@@ -270,26 +268,11 @@ impl meridian_engine::Book for Book {
 
     fn add_up(
         &self,
-        mut slots: Range<Slot>,
+        slots: Range<Slot>,
         at: Timestamp,
         totals: &mut Vec<Total>,
     ) -> Result<Slot, Unreadable> {
-        let mut changed = vec![];
-        while !slots.is_empty() && changed.len() < CHANGED_MAX {
-            let (Account { terms, opened_at, .. }, known) =
-                (self.account(slots.start), changed.len());
-            if opened_at > at {
-                break;
-            }
-            let mut total = self.wallets.add_up(slots.clone(), terms, at, &mut changed);
-            for &slot in &changed[known..] {
-                let (wallet, then) = (self.wallets.get(slot), self.balance_at(slot, at)?);
-                total.post(wallet.id, i128::from(then) - i128::from(wallet.balance));
-            }
-            total.add_to(totals);
-            slots.start += total.wallets as Slot;
-        }
-        Ok(slots.start)
+        self.add_up_page(slots, at, totals)
     }
 
     fn statement(

@@ -1,8 +1,8 @@
 //! Keeping a lane from waiting for the disk. A read of history that is not in the page cache is
 //! first made by another thread, which throws the answer away. The lane then finds it cached.
 //!
-//! So nothing here can change an answer: at worst the lane waits after all. Decisions are the
-//! exception, and have a way of their own (`searches.rs`).
+//! So nothing here can change an answer: at worst the lane waits after all. Decisions and the sums of
+//! audits are the exceptions, whose answers are kept (`searches.rs`, `audits.rs`).
 //!
 //! A read that turns out to need the object store is made again by a thread that may wait for that
 //! (`archiving.rs`). A lane never does: its own read fails instead, and is asked for again.
@@ -18,6 +18,7 @@ use meridian_model::{
 use meridian_time::Timestamp;
 use parking_lot::Mutex;
 
+use super::audits::WantedSums;
 use super::labels::LabelRead;
 use super::{Book, Encoded, Firsts, Past};
 use crate::bucket::is_unavailable;
@@ -31,6 +32,7 @@ const DENSE_SLOTS: usize = 64;
 #[derive(Clone)]
 pub enum Missing {
     Balances(Vec<Slot>, Timestamp),
+    Sums(WantedSums),
     Statement(Slot, WalletId, Firsts<i64>),
     /// With the most rows that are wanted of them all.
     Statements(Vec<(Slot, WalletId, Firsts<i64>)>, usize),
@@ -101,6 +103,7 @@ impl Missing {
                     |slot| runs.sum_above(slot, Position::end_of(at), marks, patience).map(drop);
                 slots.into_iter().take_while(|_| is_awaited()).try_for_each(read)
             }
+            Self::Sums(wanted) => wanted.read(runs),
             Self::Statement(slot, wallet, firsts) => {
                 read_statement(runs, (slot, wallet, firsts), marks).map(drop)
             }
@@ -123,9 +126,11 @@ impl Missing {
                     runs.tallies(range, 1, marks, Wait, |key, _| keys.push(key))?;
                     io::Result::Ok(keys.into_iter().min())
                 })?;
-                if let Some(Self::Balances(mut changed, _)) = balances.map(|it| *it) {
-                    changed.retain(|&slot| slot < end);
-                    Self::Balances(changed, at).read(runs, is_awaited)?;
+                if let Some(mut balances) = balances {
+                    if let Self::Balances(changed, _) = &mut *balances {
+                        changed.retain(|&slot| slot < end);
+                    }
+                    balances.read(runs, is_awaited)?;
                 }
                 tallied.into_iter().try_for_each(|slot| read_state(runs, slot, at, marks))
             }
@@ -154,8 +159,19 @@ impl Book {
     /// lane, so it counts as missing whenever it reaches the runs.
     #[inline]
     pub(super) fn missing(&self, read: Read) -> Option<Missing> {
-        let Past { edition, bookmarks, newest, .. } = &mut *self.past.borrow_mut();
+        let past = &mut *self.past.borrow_mut();
+        let sums = match read {
+            Read::Page(Scan::Totals { from }, at, limit) => {
+                self.wanted_sums(past, from..self.wallets.len().min(from.saturating_add(limit)), at)
+            }
+            _ => None,
+        };
+        let Past { edition, bookmarks, newest, .. } = past;
         let (runs, newest) = (&edition.archive, (*newest)?);
+        let missing_page = |scan, at, limit| match sums {
+            Some(wanted) => wanted.kept().is_none().then_some(Missing::Sums(wanted)),
+            None => self.missing_page(scan, at, limit, (runs, newest)),
+        };
         match read {
             Read::Decision(_) => None,
             Read::Draw { identity, original } => {
@@ -206,7 +222,7 @@ impl Book {
                 Some(Missing::Totals(
                     from..self.wallets.len().min(from.saturating_add(limit)),
                     at,
-                    self.missing_page(scan, at, limit, (runs, newest)).map(Box::new),
+                    missing_page(scan, at, limit).map(Box::new),
                 ))
             }
             Read::Balances(_, at) if newest <= at => None,
@@ -221,9 +237,12 @@ impl Book {
                 Some(Missing::Balances([first].into_iter().chain(changed).collect(), at))
             }
             Read::Page(scan, at, limit) => {
-                let missing = self.missing_page(scan, at, limit, (runs, newest))?;
+                let missing = missing_page(scan, at, limit)?;
                 // An audit comes once in a while, and reads nothing twice.
-                if !matches!(missing, Missing::Balances(..) | Missing::Statements(..)) {
+                if !matches!(
+                    missing,
+                    Missing::Balances(..) | Missing::Sums(_) | Missing::Statements(..)
+                ) {
                     runs.note_interest();
                 }
                 Some(missing)

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use super::Searches;
 use super::archiving::Archiving;
+use super::audits::KeptSums;
 use crate::background::{Background, Closing};
 use crate::bucket::{Missed, is_unavailable};
 use crate::budget::Booking;
@@ -122,6 +123,8 @@ pub struct Shelf {
     debt: Mutex<Option<u64>>,
     /// Of the search that the lane last took up.
     pub finding: Mutex<Option<Box<Finding>>>,
+    /// For the pages of audits that have been paged in.
+    pub sums: Mutex<KeptSums>,
     /// The first thing that was found wrong with the replica, and the words for it.
     damage: OnceLock<(Damage, String)>,
     /// Set when a peer has been sent a whole edition.
@@ -142,6 +145,7 @@ impl Shelf {
             archiving: Archiving::default(),
             debt: Mutex::new(Some(0)),
             finding: Mutex::default(),
+            sums: Mutex::default(),
             damage: OnceLock::new(),
             is_copied: AtomicBool::new(false),
         })

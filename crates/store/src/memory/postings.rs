@@ -56,6 +56,9 @@ pub struct Postings {
     pub(super) block_ends: Vec<Link>,
     /// The latest that went to the wallet which owns its transfer, if any has.
     pub latest_own: Link,
+    /// The lowest timestamp as a distance below the highest there is. It is kept twice and the greater counts,
+    /// so one flipped bit cannot hide a posting.
+    depth: [u64; 2],
     /// Their summaries' too.
     pub flips: Flips,
 }
@@ -63,6 +66,13 @@ pub struct Postings {
 impl Postings {
     pub fn len(&self) -> u32 {
         self.rows.len()
+    }
+
+    /// None is below this.
+    #[inline]
+    pub fn oldest(&self) -> Timestamp {
+        let depth = self.depth[0].max(self.depth[1]);
+        Timestamp::from_nanos(i64::MAX.wrapping_sub_unsigned(depth))
     }
 
     #[inline(always)]
@@ -77,6 +87,9 @@ impl Postings {
         let (timestamp, ceiling) = (position.timestamp.as_nanos(), ceiling.as_nanos());
         let (owner, id) =
             (position.identity.owner, bytemuck::cast::<_, [u64; 2]>(position.identity.id));
+        if i64::MAX.abs_diff(timestamp) > self.depth[0].min(self.depth[1]) {
+            self.depth = self.depth.map(|it| it.max(i64::MAX.abs_diff(timestamp)));
+        }
         let fields = (timestamp ^ change ^ ceiling) as u64
             ^ u64::from(slot ^ previous)
             ^ owner

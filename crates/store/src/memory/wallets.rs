@@ -205,6 +205,7 @@ impl Wallets {
         changed: &mut Vec<Slot>,
     ) -> Total {
         let rows = self.rows.from(slots.start);
+        let rows = &rows[..rows.len().min(2 * LISTED_MAX)];
         let balance = |(wallet, slot): (&Wallet, Slot)| {
             if self.checked(wallet).ceiling() > at {
                 changed.push(slot);

@@ -142,6 +142,18 @@ impl<const N: usize> Block<N> {
         numbers.iter_mut().zip(&self.columns).for_each(|(number, column)| *number = read(column));
     }
 
+    /// Some columns that are not optional, from a row on.
+    #[inline(always)]
+    pub fn columns_from<const M: usize>(
+        &self,
+        row: usize,
+        wanted: [usize; M],
+    ) -> impl Iterator<Item = [u64; M]> {
+        let columns = wanted
+            .map(|it| Some(self.columns[it]).filter(|it| !it.is_optional).unwrap_or_default());
+        (row..self.rows).map(move |row| std::array::from_fn(|it| columns[it].get(&self.bytes, row)))
+    }
+
     pub fn last_number(&self, row: usize) -> u64 {
         self.reader(row)(&self.columns[N - 1])
     }

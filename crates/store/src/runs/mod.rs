@@ -24,7 +24,9 @@ mod sieve;
 mod staging;
 mod stub;
 mod stub_reads;
+mod summary;
 mod sums;
+mod sums_above;
 mod table;
 mod tallies;
 mod union;
@@ -56,6 +58,7 @@ use run::{POSTINGS, Run, Summary};
 pub use send::Offer;
 pub use staging::Staging;
 use stub_reads::Asked;
+pub use sums_above::SumsAbove;
 use table::Cursor;
 pub use union::Union;
 

@@ -35,6 +35,7 @@ pub struct PostingRow(pub [u64; 7]);
 
 impl PostingRow {
     pub const OPTIONAL: Columns = 0b0111100;
+    pub const SLOT_TIME_AND_SUM: [usize; 3] = [0, 1, 6];
 
     #[inline]
     pub fn new(slot: Slot, position: Position, is_named: bool, sum: i64) -> Self {

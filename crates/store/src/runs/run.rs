@@ -4,9 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_engine::{Decision, Slot};
-use meridian_model::{Identity, Position, TransferId, WalletId};
+use meridian_model::{Identity, Position, WalletId};
 use meridian_time::Timestamp;
 
 use super::block::Columns;
@@ -16,7 +15,8 @@ use super::parts::{PART_LEVEL, Parts};
 use super::rows::{DecisionRow, PostingRow};
 use super::sieve::{Share, Sieve};
 use super::stub::Stub;
-use super::table::{Cursor, Root};
+pub use super::summary::Summary;
+use super::table::Cursor;
 use crate::book::{Encoded, Firsts};
 use crate::cache::Patience;
 use crate::codec::{self, Input, Opening, sign};
@@ -51,50 +51,6 @@ pub const DECISIONS: Table<9, { DecisionRow::OPTIONAL }> = Table(3);
 pub const IDENTITIES: Table<2> = Table(4);
 /// See [`tallies`](super::tallies). Most runs of most ledgers have none.
 pub const TALLIES: Table<7> = Table(5);
-
-/// All that is needed to read a run. It is kept in the manifest: the file is nothing but blocks.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Summary {
-    /// How many merges the data has been through.
-    pub level: u8,
-    pub bytes: u64,
-    /// Of the whole file, for copying and scrubbing.
-    pub checksum: u32,
-    /// No posting or decision is above this.
-    pub newest: Timestamp,
-    pub decisions: u64,
-    /// The digest of its postings, decisions and tallies, from the rows as they were written.
-    pub history: u64,
-    /// What the identities of its nameless postings add to that.
-    pub names: u64,
-    /// Clients whose ids rise with time never reach the filters of old runs.
-    pub lowest_id: TransferId,
-    pub highest_id: TransferId,
-    pub filter_offset: u64,
-    /// By [`Table`].
-    #[borsh(serialize_with = "write_roots", deserialize_with = "read_roots")]
-    pub roots: Roots,
-    /// Of the whole file too, for the receiver of a copy: see `sums.rs`.
-    pub seeded_checksum: u64,
-}
-
-type Roots = [Option<Root>; 6];
-
-/// Format 24 has only the first five roots. The sixth comes before those, behind a tag that no `Option` has.
-const HAS_TALLIES: u8 = 2;
-
-fn write_roots([others @ .., tallies]: &Roots, writer: &mut impl io::Write) -> io::Result<()> {
-    tallies.map_or(Ok(()), |root| (HAS_TALLIES, root).serialize(writer))?;
-    others.serialize(writer)
-}
-
-fn read_roots(reader: &mut impl io::Read) -> io::Result<Roots> {
-    let (tallies, [a, b, c, d, e]): (_, [_; 5]) = match u8::deserialize_reader(reader)? {
-        HAS_TALLIES => (Some(Root::deserialize_reader(reader)?), <_>::deserialize_reader(reader)?),
-        tag => (None, <_>::deserialize_reader(&mut io::Read::chain(&[tag][..], reader))?),
-    };
-    Ok([a, b, c, d, e, tallies])
-}
 
 pub struct Run {
     pub summary: Summary,

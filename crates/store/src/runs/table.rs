@@ -182,6 +182,15 @@ impl<const N: usize> Cursor<N> {
         self.numbers.map(|numbers| (numbers, self.levels[0].block.tail(self.levels[0].at)))
     }
 
+    /// Some columns that are not optional, of its row and the later ones in its leaf.
+    #[inline(always)]
+    pub fn rest_of_leaf<const M: usize>(
+        &self,
+        columns: [usize; M],
+    ) -> Option<impl Iterator<Item = [u64; M]>> {
+        self.numbers.map(|_| self.levels[0].block.columns_from(self.levels[0].at, columns))
+    }
+
     /// Moves to the first row at or above `key`.
     pub fn seek(&mut self, source: Source, key: &[u64; N]) -> io::Result<()> {
         if self.numbers.take().is_some() {

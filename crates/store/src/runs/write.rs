@@ -131,6 +131,7 @@ impl RunWriter {
             bytes: 0,
             checksum: 0,
             newest: Timestamp::from_nanos(i64::MIN),
+            oldest_posting: Timestamp::MAX,
             decisions: 0,
             history: 0,
             names: 0,

@@ -365,6 +365,9 @@ fn a_read_that_was_paged_in_does_not_touch_the_disk() {
         (Read::Decision(identity), &|| assert!(book.decision(identity).unwrap().is_some())),
         (Read::Balances(&[wallet], at), &|| _ = book.balance_at(3, at).unwrap()),
         (Read::Page(Scan::Totals { from: 5 }, at, 900), &|| {
+            _ = book.add_up(5..905, at, &mut vec![]).unwrap();
+        }),
+        (Read::Page(Scan::Balances { from: 5 }, at, 900), &|| {
             (5..905).for_each(|slot| _ = book.balance_at(slot, at).unwrap());
         }),
         (Read::Page(Scan::Journal { after }, end, 900), &|| {

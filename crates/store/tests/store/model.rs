@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use meridian_engine::{Account, Book as _, Decision, Serial, Slot, Unreadable, posting_digest};
+use meridian_engine::{
+    Account, Book as _, Decision, Paged, Read, Serial, Slot, Unreadable, posting_digest,
+};
 use meridian_model::*;
 use meridian_store::Book;
 use meridian_time::{Span, Timestamp};
@@ -173,7 +175,17 @@ impl Model {
             let (account, balance) = (book.account(slot), book.balance_at(slot, at)?);
             Total::of(account.terms, [(account.wallet, balance)]).add_to(&mut expected);
         }
-        while let end = book.add_up(from..book.wallets().min(from + 3_000), at, &mut found)?
+        // The first pages are paged in, as on a lane.
+        let page_in = |from: Slot| {
+            let read = Read::Page(Scan::Totals { from }, at, 3_000);
+            let mut poll = book.page_in(read).filter(|_| from < 6_000)?;
+            while poll() == Paged::Reading {
+                std::thread::yield_now();
+            }
+            Some(())
+        };
+        while let (_, end) =
+            (page_in(from), book.add_up(from..book.wallets().min(from + 3_000), at, &mut found)?)
             && end > from
         {
             from = end;

@@ -45,6 +45,7 @@ pub fn from_memtable(
     hasher: IdentityHasher,
 ) -> io::Result<Run> {
     let mut run = RunWriter::new(file, 0);
+    run.summary.oldest_posting = memtable.postings.oldest();
     run.begin_part(memtable.packed_bytes())?;
     run.table(OPENINGS, |table, run| {
         let mut openings = memtable.openings.iter();

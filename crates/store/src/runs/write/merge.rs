@@ -19,6 +19,7 @@ pub fn from_runs(file: FileWriter, runs: &[Arc<Run>], joins_parts: bool) -> io::
         summary.decisions += input.decisions;
         summary.names = summary.names.wrapping_add(input.names);
         summary.newest = summary.newest.max(input.newest);
+        summary.oldest_posting = summary.oldest_posting.min(input.oldest_posting);
         summary.lowest_id = summary.lowest_id.min(input.lowest_id);
         summary.highest_id = summary.highest_id.max(input.highest_id);
     }
