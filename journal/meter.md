@@ -17,3 +17,6 @@ Its traffic is that of `meridian bench`, and its answers go through the same che
 The limit is now 2 MiB, and resends are among the figures that CI checks.
 
 **What it cannot see:** the kernel, TLS, HTTP/2, the threads' hand-offs, and a real cache. Its 120,000 transfers are too few for a merge.
+
+**Instructions misled us.** They fell by 41% while the CPU hardly did, and cachegrind's simulated misses cannot tell a prefetched one from one that stalls. So `--native` now reports the thread's CPU time, with a node's heap and huge pages.
+Give it millions of wallets, and run two builds at once: [unchanged code then agreed within 2%](stalls-in-the-books.md#how-it-was-measured). It runs on one core, so it still misses what it costs to hand memory to another.

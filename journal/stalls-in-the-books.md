@@ -44,6 +44,18 @@ The figures are ns of CPU for a transfer on three nodes, summed by function. Cod
 
 The later rows are from runs with 9 million wallets, 1.6 million transfers and half the memtables.
 
+On a quiet machine of 32 cores, release builds ran `peak` at 600,000/s for 15 s on 20 million wallets, in three alternated pairs. The later build had all these changes and no others.
+So its leaders did not yet call `find_all` and `are_new`. No request was missed, and no answer was wrong.
+
+| | before | after |
+|---|---|---|
+| Cores of the three nodes | 11.19, 11.05, 11.02 | 10.78, 9.97, 11.02 |
+| The lanes, ns a transfer | 11,566, 11,621, 11,542 | 11,088, 9,931, 11,472 |
+| The checkpoints' threads | 1,874, 1,861, 1,839 | 1,793, 1,669, 1,842 |
+| The store alone with merges (`measure`), ns a posting | 420, 446, 440 | 401, 397, 411 |
+
+In the last run the machine waited 26 s for its host's cores, and in the others 1 to 11. **The gains are about 4% of each, far less than the profile promised.** We suppose that most stalls moved to wherever the line is now first read.
+
 ## What failed
 - **A burst of prefetches before each batch of a checkpoint.** 44% of the samples of the loop that followed were still on its first load. That is how the dropping was found.
 - **Gathering the leaders' prefetches into bursts** (`prefetch_together`) cost 300 ns more than making each where it arises.
