@@ -61,3 +61,12 @@ In the last run the machine waited 26 s for its host's cores, and in the others 
 - **Gathering the leaders' prefetches into bursts** (`prefetch_together`) cost 300 ns more than making each where it arises.
 - **A byte for each posting, to say whether it is nameless.** With a million postings that table missed the cache, at 140 ns a transfer. It is now a bit.
 - **A special path for two legs.** Three transfers in ten have a fee, so its branch was as bad as the loop's.
+- **One loop over the lines of all sieves, prefetching 12, 20 or 32 ahead.** With nine runs an id took 210 to 290 ns, and with a burst for each sieve 220 to 300. That was within the noise, so it is not in the code.
+
+## What is left
+The aims were 0.9 µs for applying, and 0.8 for checkpoints with merges. **Both are missed.** Checkpoints alone still take 1.7 to 1.8 in the runs above.
+- **A wallet's row costs 30 to 50 ns however it is fetched,** which we put down to page walks. There are 6.5 of them for a transfer on three replicas.
+- **A checkpoint reads or writes about 18 cold lines for a transfer,** by count, on another core than the one that wrote them. About 9 would do if it streamed. That needs rows that are filed by wallet as they come, which moves work to the lanes.
+- **Merges** take about 250 ns a level before the kernel. Each row waits for the last through a tournament. Merging windows of leaves in flat passes was not built.
+- **Each new id asks every run's sieve,** at about 25 ns each, and a busy book has 10 to 16 runs. A thousandth of those let it through to a lookup of 10 µs. That limits one hot payer. One filter for all the runs of a level, extended at each checkpoint, would leave two or three.
+- **Bytes.** By the meter a transfer logs 230 on three replicas, and a checkpoint and one level of merges write 340 to 380. So two levels come to about 720, where the aim was 600. The rest is [the price of quick statements](history-in-parts.md#the-options).
