@@ -160,6 +160,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 **The cluster**
 - [placement](placement.md): where groups live, with no coordinator.
 - [packets](packets.md): why a large cluster relays.
+- [hubs](hubs.md): one link in use for each node, a beat and long rounds, and why 600 nodes still miss their target.
 - [cut-links](cut-links.md): one rule that takes frames round a cut link, at any size.
 - [failover](failover.md): the budget of each step after a node dies, and what a late node may not cause.
 - [handover](handover.md): why a node's return was felt, and what a handover costs.
@@ -201,6 +202,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [against-tigerbeetle](against-tigerbeetle.md): where TigerBeetle was ahead of 0.1.0 on one machine, and where behind.
 - [main-job](main-job.md): a decline's second round, a period that flapped, and why 600,000 a second does not last.
 - [a-billion-wallets](a-billion-wallets.md): opening them, what they cost a node, and checking histories where they are.
+- [where-the-time-goes](where-the-time-goes.md): the main job at full size, phase by phase, beside the hardware's limits.
 - [nations-peak](nations-peak.md): the loss of a region, nodes that call themselves sick, and a cold start of 600.
 - [sick-machines](sick-machines.md): each fault of one machine, on six VMs in one region and in three, and what only they showed.
 - Superseded runs: [on many machines](runs-on-many-machines.md), [of uneven traffic](runs-of-uneven-traffic.md) and [of the clock](runs-of-the-clock.md).

@@ -1,5 +1,7 @@
 # Packets: why a large cluster relays
 
+[Hubs](hubs.md) have since replaced the grid.
+
 **Problem.** The first run on real hosts had 12 VMs of 2 cores, 1 ms apart. At 1,000 transfers/s a node
 used 0.53 cores, and at 20,000/s 1.27, with p99 44 ms. Six times that load then cost almost nothing
 more (1.32 cores). What had stopped growing was the packets: 5,100 a second in and out at first, then

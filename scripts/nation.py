@@ -141,10 +141,11 @@ def cold_start(args: argparse.Namespace) -> None:
 
 
 def init(args: argparse.Namespace) -> None:
-    """Writes a cluster with a node on each host. The hosts are dealt to the regions in turn."""
+    """Writes a cluster with a node for each time that a host is named. They are dealt to the regions in turn."""
     lines = [f"reference {args.time_host} region={it} machine=time{it}" for it in range(REGIONS)]
-    for index, host in enumerate(args.hosts.split(",")):
-        kinds = ["node", "master"] if index < REGIONS * MASTERS_MAX else ["node"]
+    hosts = args.hosts.split(",")
+    for index, host in enumerate(hosts):
+        kinds = ["node", "master"] if index < REGIONS * MASTERS_MAX and index == hosts.index(host) else ["node"]
         lines += [f"{kind} {host} region={index % REGIONS}" for kind in kinds]
     shape = ["--shards", 2000, "--lanes", args.lanes, "--restores", "never", "--allow-faults"]
     found = command("init", "--dir", args.dir, "--hosts", "-", *shape, *args.flags)

@@ -331,7 +331,7 @@ impl<D: Disk> Engine<D> {
                     "sharding is fixed"
                 );
                 lane.turn.profile = timing::Profile::of(&topology);
-                lane.turn.batching.set_regions(topology.regions);
+                lane.turn.batching.follow(&topology);
                 lane.turn.config.topology = topology;
                 self.front.topology_changed(lane);
                 self.groups.each(|group| group.follow_fence(lane));

@@ -55,9 +55,16 @@ impl Watch {
     }
 }
 
+fn regions(cluster: &ClusterFile) -> Vec<Option<u16>> {
+    cluster.nodes.iter().map(|node| node.retired.is_none().then_some(node.region)).collect()
+}
+
+pub fn beat(cluster: &ClusterFile, direct_peers_max: usize) -> meridian_time::Span {
+    meridian_engine::relay::beat(&regions(cluster), direct_peers_max)
+}
+
 pub fn peers(cluster: &ClusterFile, me: NodeId, direct_peers_max: usize) -> Vec<Peer> {
-    let regions = cluster.nodes.iter().map(|node| node.retired.is_none().then_some(node.region));
-    let relays = meridian_engine::relay::relays(&regions.collect::<Vec<_>>(), me, direct_peers_max);
+    let relays = meridian_engine::relay::relays(&regions(cluster), me, direct_peers_max);
     let region = cluster.nodes[usize::from(me)].region;
     let crossing = Duration::from_millis(cluster.settings.simulated_wan_round_trip_ms.into()) / 2;
     let peer = |(id, node): (NodeId, &meridian_cluster::Node)| Peer {
@@ -226,6 +233,7 @@ impl Node {
         }
         // The transport last, so that no engine gets a frame from a node it has not heard of.
         self.transport.set_peers(peers(&next, self.id, self.options.direct_peers));
+        self.lanes.period.set_beat(beat(&next, self.options.direct_peers));
         self.mark.follow(&next, self.id);
         tracing::info!(epoch = next.epoch, "following the changed cluster file");
         let next = Arc::new(next);

@@ -114,8 +114,9 @@ pub fn run(
     let wanted = (0..).zip(&topology.placement).filter(|(_, place)| place.wanted.contains(&id));
     store.expect_replicas(&wanted.map(|(group, _)| group).collect::<Vec<_>>());
     let period = SharedPeriod::default();
+    period.set_beat(reload::beat(&cluster, options.direct_peers));
     let own = period.clone();
-    let peers_thread = spawn_runtime("peers".into(), move || own.get().pace())?;
+    let peers_thread = spawn_runtime("peers".into(), move || own.peers_pace())?;
     let crew = Crew::start(entry.lanes.into(), &peers_thread, &period)?;
     let lanes = Arc::new(Lanes::new(id, topology.clone(), crew.clone(), period.clone()));
     let wanted = topology.placement.iter().filter(|group| group.wanted.contains(&id)).count();

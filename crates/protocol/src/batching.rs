@@ -11,6 +11,7 @@
 //! Nothing here waits for an answer or times one, so no slow leader, disk, wallet or clock can hold
 //! up the batches of the others. Only cost depends on it: a node that is out of step answers the same.
 
+use meridian_model::Topology;
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
 use crate::ports::{Load, Percent, Ride};
@@ -34,6 +35,11 @@ const HEAVY: Percent = 210;
 /// The least period under a heavy load across regions. A batch is split among many more lanes there, and a commit
 /// takes five times as long anyway. It lasts until the load has halved, since it saves a good part of that itself.
 const PERIOD_ACROSS_REGIONS: Period = Period(Span::from_millis(12));
+/// With more other nodes than this, a cluster is *large*, and most of them are reached through hubs.
+pub const DIRECT_PEERS_MAX: usize = 63;
+/// A lane of a large cluster across regions keeps the longest rounds from so many requests a second, until it has
+/// a third of that, or ample batches. Its load is light, but each round costs it a dozen packets and a sync.
+const LARGE_ROUNDS_FROM: u32 = 60;
 /// A batch of fewer requests saves less, and is waited for that much less.
 const BATCH_WORTHWHILE: i64 = 24;
 /// A lane that has started a batch of this many expects another.
@@ -107,8 +113,9 @@ impl Period {
     }
 
     /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
-    pub fn link_gap(self) -> Span {
-        self.sixteenths(8)
+    /// In a cluster that has a `beat`, that spaces all packets instead.
+    pub fn link_gap(self, beat: Span) -> Span {
+        self.sixteenths(if beat == Span::ZERO { 8 } else { 0 })
     }
 
     fn sixteenths(self, count: i64) -> Span {
@@ -145,6 +152,7 @@ impl Rounds {
 pub struct Batching {
     pub period: Period,
     is_across_regions: bool,
+    is_large: bool,
     load: Load,
     now: Monotonic,
     /// True time, as near as the lane can tell. Without a clock, any steady count will do.
@@ -158,12 +166,22 @@ pub struct Batching {
 }
 
 impl Batching {
-    pub fn new(regions: u32) -> Self {
-        Self { is_across_regions: regions > 1, ..Self::default() }
+    pub fn of(topology: &Topology) -> Self {
+        let mut batching = Self::default();
+        batching.follow(topology);
+        batching
     }
 
-    pub fn set_regions(&mut self, regions: u32) {
-        self.is_across_regions = regions > 1;
+    pub fn follow(&mut self, topology: &Topology) {
+        self.is_across_regions = topology.regions > 1;
+        self.is_large =
+            topology.nodes.iter().filter(|it| !it.retired).count() > DIRECT_PEERS_MAX + 1;
+    }
+
+    fn keeps_large_rounds(&self, load: Load) -> bool {
+        let least = LARGE_ROUNDS_FROM / if self.period.0 == PERIOD_MAX { 3 } else { 1 };
+        let most = (BATCH_AMPLE * 1_000_000 / PERIOD_MAX.as_micros()) as u32;
+        self.is_large && self.is_across_regions && (least..most).contains(&load.requests_per_s)
     }
 
     pub fn begin_turn(
@@ -174,7 +192,11 @@ impl Batching {
     ) {
         let middle = |it: Interval| Span::from_nanos((it.earliest + it.error_bound()).as_nanos());
         let heavy = if self.period >= PERIOD_ACROSS_REGIONS { HEAVY / 2 } else { HEAVY };
+        let keeps_large_rounds = self.keeps_large_rounds(load);
         (self.period, self.load, self.now) = (self.period.next(load), load, now);
+        if keeps_large_rounds {
+            (self.period, self.load.is_steady) = (Period(PERIOD_MAX), true);
+        }
         if self.is_across_regions && load.node > heavy {
             self.period = self.period.max(PERIOD_ACROSS_REGIONS);
         }
@@ -354,7 +376,7 @@ mod tests {
     #[test]
     fn across_regions_a_heavy_load_has_a_longer_period_until_it_has_halved() {
         let micros = |regions| {
-            let batching = &mut Batching::new(regions);
+            let batching = &mut Batching { is_across_regions: regions > 1, ..Batching::default() };
             [150, 250, 150, 60].map(|node| {
                 turn(batching, 0, Load { node, ..BUSY });
                 batching.period.0.as_micros()
@@ -362,6 +384,19 @@ mod tests {
         };
         assert_eq!(micros(1), [3_000, 6_000, 6_000, 3_000]);
         assert_eq!(micros(3), [3_000, 12_000, 12_000, 3_000]);
+    }
+
+    #[test]
+    fn only_a_large_cluster_across_regions_keeps_long_rounds_under_a_light_load() {
+        let millis = |is_across_regions, is_large| {
+            let batching = &mut Batching { is_across_regions, is_large, ..Batching::default() };
+            [40, 400, 40, 10, 40].map(|requests_per_s| {
+                turn(batching, 0, Load { node: 10, requests_per_s, ..BUSY });
+                batching.rounds().map_or(0, |it| it.between.as_micros() / 1_000)
+            })
+        };
+        assert_eq!(millis(true, true), [0, 24, 24, 0, 0]);
+        assert_eq!([millis(true, false), millis(false, true)], [[0; 5]; 2]);
     }
 
     #[test]

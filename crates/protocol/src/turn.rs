@@ -75,7 +75,7 @@ impl Turn {
             rollback_evidence: RollbackEvidence::default(),
             tick_at: Monotonic::ZERO,
             is_forked: false,
-            batching: Batching::new(config.topology.regions),
+            batching: Batching::of(&config.topology),
             wide_draws: WideDraws::default(),
             wide_lookups: WideDraws::default(),
             load: Load::default(),

@@ -256,7 +256,7 @@ impl Shape {
     }
 
     /// Slow machines, so that queues form at a seed's few requests. It may get more nodes, since a
-    /// grid of relays needs four in a region.
+    /// region's first three are all hubs.
     pub(crate) fn with_hardware(mut self, dice: &mut Dice) -> Self {
         let mut costs = Costs::default();
         let slowness = dice.pick(&[1, 1, 4, 16]);

@@ -2,7 +2,7 @@
 //!
 //! There is one rule, at any size and for any frame: **it takes its usual link unless that is late,
 //! and leaves a late link only for a way that is known to work.** The usual link is the one to its
-//! receiver, or in a large cluster that to a relay of the [grid](relays).
+//! receiver, or in a large cluster that to a [hub](relays).
 //!
 //! A link is *late* when what we sent has had no receipt for a while, which shows a cut either way.
 //! We then *seek* the peer through our other neighbours, and the one by which its answer first
@@ -11,13 +11,13 @@
 //! slow answers no sooner by another way, so nobody's traffic goes round in search of it.
 //!
 //! A connection costs a handshake, and while a large cluster starts most relays are late. So frames leave
-//! the grid for only so many new links a second, and those are closed again once they are idle.
+//! the hubs for only so many new links a second, and those are closed again once they are idle.
 //!
 //! Where machines are short of CPU, all links are late. Seeks and new connections would make them later, so both are rationed.
 //!
 //! When a way changes, frames may be lost or overtaken. Their receivers allow for both.
 
-mod grid;
+mod hubs;
 #[cfg(test)]
 mod tests;
 
@@ -25,10 +25,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::NodeId;
 use meridian_time::Span;
 
-pub use grid::{Relays, relays};
+pub use hubs::{Relays, beat, relays};
+pub use meridian_protocol::batching::DIRECT_PEERS_MAX;
 
-/// With more other nodes than this, most are reached through the grid.
-pub const DIRECT_PEERS_MAX: usize = 63;
 /// The times below are counted in these, so that a pause of our own is not blamed on a peer.
 pub const LINK_TICK: Span = Span::from_millis(50);
 /// A receipt waits this long for a frame to go with. That is longer than between two heartbeats.
@@ -45,11 +44,11 @@ const HANG_UP_TICKS: u32 = 50;
 const HANG_UP_DOUBLINGS: u32 = 4;
 /// Between two tries of a late link that frames avoid, and between seeks that go on failing.
 const RETRY_TICKS: u32 = 10;
-/// Between two knocks on a relay, so that the grid is connected before a load needs it.
+/// Between two knocks on a relay, so that the hubs are connected before a load needs it.
 const RELAY_CHECK_TICKS: u32 = 100;
 /// For this long after an urgent frame between two nodes, theirs is the usual link for all frames.
 const DIRECT_TICKS: u32 = 200;
-/// A node earns one new link outside the grid in this time, and can save up so many.
+/// A node earns one new link past its usual relays in this time, and can save up so many.
 const SHORTCUT_TICKS: u32 = 20;
 const SHORTCUTS_MAX: u32 = 64;
 /// Such a link is closed when it has carried nothing for this long.
@@ -59,13 +58,13 @@ const SEEKS: usize = 4;
 /// A node earns so many seeks in each tick, and can save up so many.
 const SEEKS_EARNED: usize = 6;
 const SEEKS_SAVED_MAX: usize = 1_024;
-/// The longest way through the grid has two relays, and each end may need a detour.
+/// The usual way has two relays, and each end may need a detour.
 const RELAYS_MAX: u8 = 4;
 
 /// What a frame carries for the nodes that pass it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RelayHeader {
-    /// It waits for no company, and its sender does not use the grid.
+    /// It waits for no company, and its sender does not use the hubs.
     pub is_urgent: bool,
     pub relays_left: u8,
 }
@@ -128,8 +127,10 @@ struct Link {
     hang_ups: u32,
     direct_until: u32,
     is_relay: bool,
-    /// Frames may leave the grid for it.
+    /// Frames may leave the usual relays for it.
     is_shortcut: bool,
+    /// As a spare relay that was late, since the last knock. No frame would show that it is back.
+    was_passed_over: bool,
     used_at: u32,
     sick_until: u32,
     detour: Option<NodeId>,
@@ -170,7 +171,11 @@ impl Router {
     /// At the start, and whenever the cluster changes.
     pub fn lay_out(&mut self, me: NodeId, relays: Vec<Relays>) {
         self.links.iter_mut().flatten().for_each(|link| link.is_relay = false);
-        relays.iter().flatten().flatten().for_each(|&relay| self.link(relay).is_relay = true);
+        relays
+            .iter()
+            .flat_map(|it| it.usual)
+            .flatten()
+            .for_each(|it| self.link(it).is_relay = true);
         (self.me, self.relays) = (me, relays);
     }
 
@@ -200,11 +205,17 @@ impl Router {
     }
 
     /// A node that is short of CPU is slow to take calls, and each one makes it slower. So frames do
-    /// not leave the grid, however late it is, for a link that has yet to be made.
+    /// not leave the usual relays, however late they are, for a link that has yet to be made.
     fn usual(&mut self, last: NodeId, to: NodeId) -> NodeId {
-        let relays = self.relays.get(usize::from(to)).copied().unwrap_or_default();
-        // A relay that gives us its frames cannot pass them on itself.
-        let relays = relays.map(|relay| relay.filter(|&relay| relay != last));
+        let of = |node: NodeId| self.relays.get(usize::from(node)).copied().unwrap_or_default();
+        let Relays { mut usual, spare, .. } = of(to);
+        let is_its_hub = usual[0] == Some(to);
+        // A hub turns to a standby only when it has given up on the receiver's own hub.
+        if usual[1] == Some(to) && of(last).is_hub {
+            usual.reverse();
+        }
+        // A relay that gives us its frames cannot pass them on itself, unless it is the standby and tried us first.
+        let relays = usual.map(|relay| relay.filter(|&relay| relay != last || is_its_hub));
         let first = |suits: &dyn Fn(&Link) -> bool| {
             relays.into_iter().flatten().find(|&relay| self.known(relay).is_some_and(suits))
         };
@@ -219,14 +230,22 @@ impl Router {
                 .unwrap_or(to),
         };
         match relays.into_iter().flatten().next() {
-            Some(relay) if best == to && relay != to && !own_works && !self.open_shortcut(to) => {
-                relay
+            Some(relay) if best == to && !own_works && !relays.contains(&Some(to)) => {
+                let mut spare = spare.into_iter().flatten().filter(|&it| it != last);
+                let spare = spare.find(|&it| self.may_try(it));
+                spare.or_else(|| self.open_shortcut(to).then_some(to)).unwrap_or(relay)
             }
             _ => best,
         }
     }
 
-    /// Returns whether frames for `peer` may leave the grid.
+    fn may_try(&mut self, spare: NodeId) -> bool {
+        let link = self.link(spare);
+        link.was_passed_over |= link.is_late;
+        link.works() || !link.is_late && self.open_shortcut(spare)
+    }
+
+    /// Returns whether frames may leave the usual relays for `peer`.
     fn open_shortcut(&mut self, peer: NodeId) -> bool {
         let saved_since =
             self.spent_until.max(self.ticks.saturating_sub(SHORTCUTS_MAX * SHORTCUT_TICKS));
@@ -236,14 +255,14 @@ impl Router {
         self.link(peer).is_shortcut
     }
 
-    /// Whether the link to `peer` is outside the grid, and has been idle for so many ticks. One that has ever had
+    /// Whether the link to `peer` is to no usual relay, and has been idle for so many ticks. One that has ever had
     /// an urgent frame is not: two followers say little to each other until they must elect a leader at once.
     fn is_spare(&self, peer: NodeId, idle_ticks: u32) -> bool {
         let is_idle = |it: &Link| {
             !it.is_relay && it.direct_until == 0 && self.ticks - it.used_at >= idle_ticks
         };
         self.known(peer).is_some_and(is_idle)
-            && self.relays.get(usize::from(peer)).is_some_and(|it| *it != [None; 2])
+            && self.relays.get(usize::from(peer)).is_some_and(|it| *it != Relays::default())
     }
 
     /// Whether an urgent frame has lately gone between us and `peer`. Such a link does not wait for company.
@@ -341,8 +360,9 @@ impl Router {
                 errands.push((peer, LinkAction::Write));
             }
             let every = if link.is_late { RETRY_TICKS } else { RELAY_CHECK_TICKS };
-            if (link.is_relay || link.detour.is_some()) && now % every == 1 {
-                link.wanted = RELAYS_MAX;
+            if (link.is_relay || link.detour.is_some() || link.was_passed_over) && now % every == 1
+            {
+                (link.wanted, link.was_passed_over) = (RELAYS_MAX, false);
                 errands.push((peer, self.signal(peer, peer, 1, Signal::Knock)));
             }
             // A node is a relay for those that are its own relays, and for few others.

@@ -156,29 +156,62 @@ fn frames_do_not_go_round_in_search_of_a_dead_node_and_the_seeking_ends() {
     assert_eq!(net.signals, 0);
 }
 
+/// Every link of these nodes loses everything.
+fn links_of(dead: &[NodeId], nodes: NodeId) -> impl Iterator<Item = (NodeId, NodeId)> {
+    dead.iter().flat_map(move |&it| (0..nodes).flat_map(move |other| [(it, other), (other, it)]))
+}
+
+/// One costs only the time in which a link is found late. More may cost a hang-up, and a spare's turn to be tried.
 #[test]
-fn a_node_whose_relays_are_down_makes_links_slowly_and_closes_them_once_idle() {
-    let mut net = Net::new(100, 1, 63);
-    let grid = net.router(0).connected_peers();
-    let is_relay = |node: &NodeId| *node < 10 || node.is_multiple_of(10);
-    let pairs = Vec::from_iter((1..100).filter(|it| !is_relay(it)).map(|to| (0, to, false)));
-    let links_of = |relay| (0..100).flat_map(move |other| [(relay, other), (other, relay)]);
-    net.cut.extend((1..100).filter(is_relay).flat_map(links_of));
+fn whichever_nodes_die_the_living_reach_each_other_and_then_go_back_to_their_hubs() {
+    let (nodes, all) = (18, everyone(18, false));
+    let ones = (0..nodes).map(|it| (vec![it], LATE_TICKS + 1));
+    let twos = all.iter().filter(|it| it.0 < it.1).map(|it| vec![it.0, it.1]);
+    let hubs = [vec![0, 6, 12], vec![0, 1, 6, 7, 12, 13]];
+    for (dead, pause) in ones.chain(twos.chain(hubs).map(|it| (it, HANG_UP_TICKS + 4 * LATE_TICKS)))
+    {
+        let mut net = Net::new(nodes, 2, 2);
+        net.run(10 * SHORTCUT_TICKS, &[]);
+        net.hops = 0;
+        assert_eq!(net.run(1, &all), 0);
+        let usual_hops = net.hops;
 
-    net.run(10 * SHORTCUT_TICKS, &pairs);
-    assert_eq!(net.router(0).connected_peers(), 10);
-    net.run(pairs.len() as u32 * SHORTCUT_TICKS, &pairs);
-    assert_eq!((net.run(10, &pairs), net.router(0).connected_peers()), (0, pairs.len()));
+        net.cut.extend(links_of(&dead, nodes));
+        let is_alive = |it: &(NodeId, NodeId, bool)| !dead.contains(&it.0) && !dead.contains(&it.1);
+        let living = Vec::from_iter(all.iter().copied().filter(is_alive));
+        net.run(pause, &living);
+        assert_eq!(net.run(HANG_UP_TICKS, &living), 0, "without {dead:?}");
 
-    net.cut.clear();
-    assert_eq!(net.run(2 * IDLE_TICKS, &pairs), 0);
-    assert_eq!((net.router(0).connected_peers(), net.detours()), (grid, 0));
+        net.cut.clear();
+        net.run(2 * RETRY_TICKS, &all);
+        net.hops = 0;
+        assert_eq!((net.run(1, &all), net.hops), (0, usual_hops), "after {dead:?}");
+    }
 }
 
 #[test]
-fn a_link_outside_the_grid_is_not_idle_while_frames_come_by_it() {
+fn a_node_whose_relays_are_down_makes_links_slowly_and_closes_them_once_idle() {
+    let (mut net, me) = (Net::new(100, 1, 63), 7);
+    let usual = net.router(me).connected_peers();
+    let (relays, others): (Vec<_>, Vec<_>) = (0..100).partition(|node| node % 20 < 2);
+    let pairs = Vec::from_iter(others.iter().filter(|&&to| to != me).map(|&to| (me, to, false)));
+    net.cut.extend(links_of(&relays, 100));
+
+    net.run(10 * SHORTCUT_TICKS, &pairs);
+    let tried = net.router(me).links.iter().flatten().filter(|link| link.is_shortcut).count();
+    assert!(tried == 10 && net.router(me).connected_peers() <= 10, "spare relays count too");
+    net.run(100 * SHORTCUT_TICKS, &pairs);
+    assert_eq!((net.run(10, &pairs), net.router(me).connected_peers()), (0, pairs.len()));
+
+    net.cut.clear();
+    assert_eq!(net.run(2 * IDLE_TICKS, &pairs), 0);
+    assert_eq!((net.router(me).connected_peers(), net.detours()), (usual, 0));
+}
+
+#[test]
+fn a_link_to_no_usual_relay_is_not_idle_while_frames_come_by_it() {
     let mut net = Net::new(100, 1, 63);
-    let grid = net.router(0).connected_peers();
+    let usual = net.router(0).connected_peers();
     net.router(0).connected(55);
     for has_frames in [true, false] {
         for _ in 0..=IDLE_TICKS {
@@ -186,7 +219,7 @@ fn a_link_outside_the_grid_is_not_idle_while_frames_come_by_it() {
             net.router(0).take_receipt(55);
             net.run(1, &[]);
         }
-        assert_eq!(net.router(0).connected_peers(), grid + usize::from(has_frames));
+        assert_eq!(net.router(0).connected_peers(), usual + usize::from(has_frames));
     }
 }
 

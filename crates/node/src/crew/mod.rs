@@ -107,7 +107,8 @@ impl Crew {
         let threads = (1..=hands).map(spawn).collect::<io::Result<_>>()?;
         crew.hands.set(threads).expect("it is set once");
         let _context = sockets.enter();
-        sockets.spawn(crew.clone().work_beside_sockets(Alarm::new()?, Planner::new(lanes, hands)));
+        let planner = Planner::new(lanes, hands);
+        sockets.spawn(crew.clone().work_beside_sockets(Alarm::new()?, planner, period.clone()));
         Ok(crew)
     }
 
@@ -206,7 +207,12 @@ impl Crew {
         }
     }
 
-    async fn work_beside_sockets(self: Arc<Self>, mut alarm: Alarm, mut planner: Planner) {
+    async fn work_beside_sockets(
+        self: Arc<Self>,
+        mut alarm: Alarm,
+        mut planner: Planner,
+        period: SharedPeriod,
+    ) {
         self.gauge.watch_this_thread();
         let (mut weighed_at, mut weighed_cpu) = (Instant::now(), thread_cpu());
         let (mut in_lanes, mut in_long_rounds) = (Duration::ZERO, Duration::ZERO);
@@ -231,6 +237,7 @@ impl Crew {
                 self.weigh(&mut planner, now - weighed_at, in_sockets);
                 (weighed_at, weighed_cpu, in_lanes) = (now, cpu, Duration::ZERO);
             }
+            period.set_uses_hands(planner.uses_hands());
             if planner.uses_hands() {
                 due = due.min(weighed_at + WEIGHING);
             }

@@ -9,8 +9,8 @@
 
 mod callers;
 
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -39,6 +39,10 @@ pub struct SharedPeriod(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     period: AtomicI64,
+    /// See [`meridian_engine::relay::beat`].
+    beat: AtomicI64,
+    /// The beat is for light loads. It would make each frame of a hand wait for a whole one more.
+    uses_hands: AtomicBool,
     /// Zero unless the node keeps rounds.
     between_rounds: AtomicI64,
     /// From [`ORIGIN`] to the start of a recent or the next round.
@@ -49,6 +53,32 @@ struct Shared {
 impl SharedPeriod {
     pub fn get(&self) -> Period {
         Period(Span::from_nanos(self.0.period.load(Relaxed)))
+    }
+
+    pub fn set_beat(&self, beat: Span) {
+        self.0.beat.store(beat.as_nanos(), Relaxed);
+    }
+
+    pub fn set_uses_hands(&self, uses_hands: bool) {
+        if self.0.uses_hands.load(Relaxed) != uses_hands {
+            self.0.uses_hands.store(uses_hands, Relaxed);
+        }
+    }
+
+    fn beat(&self) -> Span {
+        Span::from_nanos(if self.0.uses_hands.load(Relaxed) {
+            0
+        } else {
+            self.0.beat.load(Relaxed)
+        })
+    }
+
+    pub fn peers_pace(&self) -> Span {
+        self.get().pace().max(self.beat())
+    }
+
+    pub fn link_gap(&self) -> Span {
+        self.get().link_gap(self.beat())
     }
 
     pub fn between_rounds(&self) -> Option<Span> {

@@ -289,7 +289,7 @@ impl Transport {
         if self.router.lock().is_direct(node) {
             Duration::ZERO
         } else {
-            self.period.get().link_gap().to_duration()
+            self.period.link_gap().to_duration()
         }
     }
 

@@ -125,7 +125,7 @@ fn peers_at(ports: [u16; 3], delay: Duration) -> Vec<Peer> {
         address: address(port),
         lookup: Default::default(),
         delay,
-        relays: [None; 2],
+        relays: Relays::default(),
     };
     (0..).zip(ports).map(peer).collect()
 }
@@ -351,7 +351,7 @@ fn in_a_line(cluster: &Cluster) -> [End; 3] {
     let ends = [0, 1, 2].map(|node| End::start(cluster.credentials(node)));
     for (node, end) in ends.iter().enumerate() {
         let mut peers = peers_at(ends.each_ref().map(|end| end.port), Duration::ZERO);
-        peers[2 - node].relays = [None, Some(1).filter(|_| node != 1)];
+        peers[2 - node].relays.usual = [None, Some(1).filter(|_| node != 1)];
         end.transport.set_peers(peers);
     }
     ends
@@ -383,7 +383,7 @@ fn frames_keep_to_the_relay_while_a_direct_call_goes_unanswered() {
     let [a, b, c] = in_a_line(&Cluster::new());
     let deaf = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let mut peers = peers_at([a.port, b.port, deaf.local_addr().unwrap().port()], Duration::ZERO);
-    peers[2].relays = [Some(1), None];
+    peers[2].relays.usual = [Some(1), None];
     a.transport.set_peers(peers);
     a.send(2, "direct");
     a.send_any_way(2, "relayed");
@@ -394,7 +394,7 @@ fn frames_keep_to_the_relay_while_a_direct_call_goes_unanswered() {
 fn a_relay_that_cannot_be_reached_is_passed_over() {
     let [a, _, c] = in_a_line(&Cluster::new());
     let mut peers = peers_at([a.port, 1, c.port], Duration::ZERO);
-    peers[2].relays = [Some(1), None];
+    peers[2].relays.usual = [Some(1), None];
     a.transport.set_peers(peers);
     until("a frame", || {
         a.send_any_way(2, "round");

@@ -2,4 +2,5 @@
 
 mod cut_links;
 mod far_regions;
+mod hubs;
 mod low_bandwidth;

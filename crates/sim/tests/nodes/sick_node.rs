@@ -180,7 +180,7 @@ fn a_badly_starved_node_is_avoided_within_five_seconds() {
     }
 }
 
-/// These nodes reach most others through the grid.
+/// These nodes reach most others through hubs, and node 0 is one.
 #[test]
 fn a_node_whose_frames_are_late_is_avoided_as_a_relay() {
     is_done_without(shape(16, 1), LATE);

@@ -83,6 +83,10 @@ impl Crew {
         self.loads[usize::from(lane)]
     }
 
+    pub(super) fn uses_hands(&self) -> bool {
+        self.workers.iter().any(|&it| it != SOCKETS)
+    }
+
     pub(super) fn thread_of(&self, node: NodeId, lane: u16) -> Thread {
         match self.workers[usize::from(lane)] {
             SOCKETS => Thread::Peers(node),

@@ -233,7 +233,7 @@ impl World {
             {
                 return Span::ZERO;
             }
-            Thread::Peers(_) => self.period(node).pace(),
+            Thread::Peers(_) => self.period(node).pace().max(self.beat(node)),
             Thread::Hand(..) => self.period(node).hand_pace(),
             Thread::Api(..) => self.period(node).client_pace(),
             Thread::Log(_) if self.has_work(thread) => return self.log_patience(node),

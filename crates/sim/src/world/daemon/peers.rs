@@ -72,6 +72,7 @@ struct Link {
 #[derive(Default)]
 pub struct Peers {
     router: Router,
+    beat: Span,
     links: BTreeMap<NodeId, Link>,
     to_write: BTreeSet<NodeId>,
     arrived: Vec<(NodeId, Packet)>,
@@ -143,7 +144,13 @@ impl World {
         let regions =
             Vec::from_iter(topology.nodes.iter().map(|it| (!it.retired).then_some(it.region)));
         let relays = relay::relays(&regions, node, self.hardware().direct_peers);
+        self.daemon(node).peers.beat = relay::beat(&regions, self.hardware().direct_peers);
         self.daemon(node).peers.router.lay_out(node, relays);
+    }
+
+    pub(super) fn beat(&mut self, node: NodeId) -> Span {
+        let daemon = self.daemon(node);
+        if daemon.crew.uses_hands() { Span::ZERO } else { daemon.peers.beat }
     }
 
     pub(in crate::world) fn hand_to_peers(
@@ -176,7 +183,7 @@ impl World {
             took += cost_of(&packet);
             self.read_packet(node, peer, packet, took);
         }
-        let (now, gap) = (self.now, self.period(node).link_gap());
+        let (now, gap) = (self.now, self.period(node).link_gap(self.beat(node)));
         for peer in std::mem::take(&mut self.daemon(node).peers.to_write) {
             let Peers { router, links, .. } = &mut self.daemon(node).peers;
             let link = links.entry(peer).or_default();

@@ -1,0 +1,77 @@
+# Hubs and the beat
+
+## The problem
+600 real nodes missed requests at 120,000/s, with a p99 of 2 to 4 s. A transfer took 1 ms of CPU and nine writes to sockets, and a quarter of the load cost nearly as much.
+Each node leads only 200 transfers a second, so by its own load it saw no need to batch. It had 28 links in [the grid](packets.md), and nearly every frame was a packet and a wake-up at each of up to three hops.
+
+## The design
+- **Hubs** replace the grid. A node hands every frame that is not for a replica or a witness to one hub. 600 nodes have 21, and under three such links for each node are in use at any size.
+- **The beat.** In such a cluster the peers' thread wakes at most once in 3 ms on average, reads all its sockets, turns its lanes and writes. A quiet thread still wakes at once. A node that is busy enough to use hands has no beat.
+- **Long rounds.** Across regions, a lane with 60 requests a second keeps rounds of 24 ms, so that it asks witnesses and syncs less often.
+
+Frames and formats are unchanged. The engines already allow for frames that are lost, late or repeated, so no answer depends on any of this.
+
+**When hubs fail.** A node whose hub is late or sick turns to its standby, and the other hubs send its frames there too. If both are down, it goes straight to its receivers' hubs, and is reached through a deputy or directly.
+The router's test kills every node and every pair of 18, and all hubs of a region with and without their deputies. The living must then reach each other, and afterwards go back to their hubs.
+
+The test of cut links found a loop. A hub whose link to a node was cut would not give a frame back to the standby that it came from, and its detour led round to itself. Now a standby sends on directly what a hub gives it.
+
+## The questions for several machines
+One host delays frames between regions on a thread of its own, whose wake-ups hide what we want to count. And 600 nodes under load do not fit on it. So:
+
+1. Nine machines with 20 nodes each are asked what a node's 200 transfers a second cost with each beat and period, and what that does to latency.
+2. Thirty are then asked whether that holds at 600 nodes, through faults.
+
+## 180 nodes
+These are single runs of 6 to 8 s at 36,000/s, in this order, on nine shared VMs of 8 cores. None missed a request, and each generator checked its own history. Figures are for one node and one second, and latencies are the range over the three regions.
+
+| relays | beat, ms | rounds, ms | writes | turns | syncs | CPU, ms | transfers: median; p99 | reads' p99 |
+|---|---|---|---|---|---|---|---|---|
+| hubs | 6 | 24 | 1,002 | 245 | 117 | 151 | 136–176; 172–463 | 618–682 |
+| grid | none | by load | 2,527 | 1,213 | 202 | 203 | 126–150; 225–355 | 339–398 |
+| **hubs** | **3** | **24** | 1,342 | 476 | 118 | 168 | 124–137; 151–236 | 241–302 |
+| hubs | 6 | none | 1,415 | 244 | 170 | 153 | 128–168; 164–313 | 434–531 |
+| hubs | 4 | 12 | 1,394 | 367 | 173 | 172 | 121–149; 179–391 | 510–579 |
+| hubs | 3 | by load | 1,726 | 469 | 220 | 181 | 127–172; 212–321 | 318–444 |
+| hubs | none | by load | 1,470 | 1,096 | 183 | 197 | 152–191; 272–564 | 811–867 |
+| **hubs** | **3** | **24** | 1,211 | 455 | 111 | 162 | 141–180; 257–470 | 563–628 |
+
+One more run, with a beat of 1.5 ms, had under three quarters of the load in its counters, and is left out.
+
+- **Hubs alone** save two fifths of the writes, and only 3% of the CPU. Without a beat, the links' old gaps of half a period still apply.
+- **The beat** then saves 8% of the CPU at 3 ms, and **long rounds** 9% more.
+- **The latencies say little.** The same setting gave the best row and one of the worst. Other guests took about half of one machine, which ran a hub.
+
+**Wrong guess:** that the cost was the packets. Half the writes and two fifths of the turns save under a fifth of the CPU. On the one machine that we profiled, the peers' thread fell from 110 to 61 ms for each node, and the rest hardly moved.
+A wake-up on these VMs finds cold caches, and a round still wakes the API's thread, the log's and the peers' several times.
+
+## 600 nodes
+Thirty such VMs ran 20 nodes each, with 40M wallets. Other guests took far more of them: on six, more than they ran. These are single runs, and each generator checked its own history and found no wrong answer.
+The grid's is a release build of `84d7a26e`. The hubs' is an `everyday` build that also has other changes of the same day.
+
+| relays | offered/s | missed | medians of transfers, ms | writes for each node | nodes' cores |
+|---|---|---|---|---|---|
+| *the target* | 120,000 | 0 | 120 | | 40 |
+| hubs | 120,000 for 15 s | **19,981** | 277 to 314 | 1,281 | 95 |
+| grid | 120,000 for 15 s | **703,068** | 617 to 908 | 1,789 | 102 |
+| hubs | 60,000 for 45 s, with faults | **465,924** | 204 to 260 | 973 | 80 |
+
+**The target is missed.** A node's writes are now the same at 600 nodes as at 180, and the cluster keeps up where it fell ever further behind. But it is slow, and takes over twice the cores.
+Nearly all the first run's misses were in one region. We did not trace them. Nodes on the machines that lost most did not call themselves sick, so nobody avoided their hubs.
+
+In the last run a master lied from second 5, and a hub was killed at 13. Neither cost a miss. The worst second's p99 was 754 ms at the kill, among others of 330 to 830 before and after it.
+The merchant's region was cut off at 27, and **by our mistake the killed node was still down.** So its groups had one replica of three, and about 1% of transfers were missed from then on. The other misses were reads, which we take to have waited for those groups' open Prepares.
+So a region's loss alone has not been run with hubs at this size.
+
+## What it costs
+- **A hub takes twice the CPU of another node,** about 300 ms a second against 160.
+- **A hub's death or slowness delays more requests** than another node's, since a seventh of a region's frames pass it. They wait no longer than for a dead leader.
+- **Hubs bound a large cluster's rate,** where the grid spread that work over all nodes. We did not find the bound. No cluster of over 64 nodes has had a heavy load for each node.
+- **Few callers wait longer** in a large cluster, by about 20 ms on a round trip of 60, once their node has 60 requests a second. That is by arithmetic.
+
+A test in the simulator first had a guessed limit of 1,200 packets a second for each node. Its 27 and 54 nodes send 2,930 and 3,030, since they are too few for long rounds. It now only compares the two.
+
+## Not built
+- Sending each frame by two hubs, or again by the standby. Either would hide a hub's death, for twice the packets or a copy of each frame.
+- The hub as its block's witness, which would save two links in use.
+- Beats aligned to true time, with hubs a third of a beat behind their nodes. A frame would then pass all three hops in one beat.
