@@ -15,6 +15,8 @@ use meridian_node::thread_serves_callers;
 use mimalloc::MiMalloc;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
+use crate::recent::Size;
+
 /// Each class has blocks of twice the size of the one before. A larger block has mimalloc's page to itself.
 const SMALLEST_BYTES: usize = 8 << 10;
 const CLASSES: usize = 7;
@@ -114,13 +116,14 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let buffer = Class::for_new(layout).and_then(Class::take);
         // SAFETY: the caller's duties are passed on.
-        buffer.unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+        let size = Size::of(layout);
+        buffer.or_else(|| size?.take()).unwrap_or_else(|| unsafe { MiMalloc.alloc(size.map_or(layout, Size::layout)) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: likewise.
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        unsafe { match Size::of(layout).and_then(Size::take) { Some(block) => { block.write_bytes(0, layout.size()); block } None => MiMalloc.alloc_zeroed(Size::of(layout).map_or(layout, Size::layout)) } }
     }
 
     #[inline]
@@ -129,7 +132,8 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             match Class::of(block) {
                 Some(class) => class.give_back(block),
-                None => MiMalloc.dealloc(block, layout),
+                None if Size::of(layout).is_some_and(|it| it.keep(block)) => {}
+ None => MiMalloc.dealloc(block, Size::of(layout).map_or(layout, Size::layout)),
             }
         }
     }
@@ -140,7 +144,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let wanted = Layout::from_size_align_unchecked(size, layout.align());
             match (Class::of(block), Class::for_new(wanted)) {
-                (None, None) => return MiMalloc.realloc(block, layout, size),
+                (None, None) => match (Size::of(layout), Size::of(wanted)) { (None, None) => return MiMalloc.realloc(block, layout, size), (old, new) if old == new => return block, _ => {} },
                 (old, new) if old == new => return block,
                 _ => {}
             }

@@ -1,6 +1,7 @@
 //! The allocator, set up so that it never does slow work on a thread that a request is waiting for.
 
 pub mod buffers;
+mod recent;
 
 use std::ffi::c_long;
 use std::time::Duration;

@@ -84,6 +84,7 @@ impl Period {
     /// a second batch adds only frames, which ample batches can afford.
     fn between_batches(self, load: Load) -> Span {
         let requests = self.0.as_micros() * i64::from(load.requests_per_s) / 1_000_000;
+        if crate::knobs::knob(1) > 0 { return self.0; }
         self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE { 8 } else { 16 })
     }
 
@@ -99,12 +100,12 @@ impl Period {
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
     pub fn pace(self) -> Span {
-        self.sixteenths(1)
+        self.sixteenths(1 ^ crate::knobs::knob(5) as i64)
     }
 
     /// The same for a hand. It costs most, since each of its turns sends frames to every other lane.
     pub fn hand_pace(self) -> Span {
-        self.sixteenths(2)
+        self.sixteenths(2 ^ crate::knobs::knob(6) as i64)
     }
 
     /// The same for a thread that serves clients.
@@ -200,6 +201,7 @@ impl Batching {
         if self.is_across_regions && load.node > heavy {
             self.period = self.period.max(PERIOD_ACROSS_REGIONS);
         }
+        if crate::knobs::knob(1) > 0 && load.is_steady { self.period = Period(Span::from_micros(crate::knobs::knob(1).into())); }
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
     }
 
@@ -270,7 +272,7 @@ impl Batching {
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self.next(self.period.sixteenths(8), self.period.linger());
+        let at = self.next(self.period.sixteenths(8 ^ crate::knobs::knob(10) as i64), self.period.linger());
         *self.propose_at.get_or_insert(at)
     }
 

@@ -198,6 +198,11 @@ impl Crew {
         let mut pacer = Pacer::default();
         loop {
             let (due, _) = self.round(worker);
+            if crate::knob(11) > 0 {
+                let until = Instant::now() + period.get().hand_pace().to_duration();
+                while Instant::now() < until { std::hint::spin_loop() }
+                if due < until + Duration::from_secs(1) { continue; }
+            }
             pacer.rest(period.get().hand_pace().to_duration());
             while !self.is_summoned(worker)
                 && let Some(wait) = due.checked_duration_since(Instant::now())
@@ -238,7 +243,7 @@ impl Crew {
                 (weighed_at, weighed_cpu, in_lanes) = (now, cpu, Duration::ZERO);
             }
             period.set_uses_hands(planner.uses_hands());
-            if planner.uses_hands() {
+            if planner.uses_hands() || crate::knob(0) > 1 {
                 due = due.min(weighed_at + WEIGHING);
             }
             if due <= now || self.is_summoned(SOCKETS) {
@@ -265,7 +270,10 @@ impl Crew {
     }
 
     fn follow(&self, plan: &[Worker]) {
-        self.seats.iter().zip(plan).for_each(|(seat, &worker)| self.assign(seat, worker));
+        let forced = crate::knob(0) as usize;
+        for (lane, (seat, &worker)) in self.seats.iter().zip(plan).enumerate() {
+            self.assign(seat, match forced { 0 => worker, 1..10 => lane % forced, _ => 1 + lane % (forced - 10) });
+        }
     }
 
     pub fn relief(&self) -> Option<Relief> {

@@ -182,6 +182,7 @@ impl Lanes {
         let relief = self.crew.relief().map(|it| (it.lane, it.stand_in(batch())));
         move |wallet| {
             let own = self.of_wallet(wallet);
+ if crate::knob(2) > 0 { return own % crate::knob(2) as usize; }
             relief.filter(|&(lane, _)| lane == own).map_or(own, |(_, stand_in)| stand_in)
         }
     }

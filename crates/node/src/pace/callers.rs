@@ -72,7 +72,7 @@ impl Effort {
         let is_within_lead = rounds.until_next <= lead;
         let until_next =
             rounds.until_next + if is_within_lead { rounds.between } else { Span::ZERO };
-        (busy * BUSY_PARTS < rounds.between).then(|| (until_next - lead).min(SLEEP_MAX))
+        (busy * BUSY_PARTS < rounds.between || crate::knob(8) > 0).then(|| (until_next - lead).min(SLEEP_MAX))
     }
 }
 
