@@ -13,21 +13,24 @@ while p.poll() is None and 'load started' not in open(d+'/err').read(): time.sle
 t0=time.time()+2
 try:
   pids=[n['pid'] for n in json.loads(subprocess.check_output([binary,'status','--json','--cluster',glob.glob(d+'/*/cluster/cluster.toml')[0]]))['nodes']]
-  def threads(): return [(i,t,open(t+'/comm').read().strip()) for i,pid in enumerate(pids) for t in glob.glob(f'/proc/{pid}/task/*')]
+  def name(t):
+    try: return open(t+'/comm').read().strip()
+    except OSError: return ''
+  def threads(): return [(i,t,name(t)) for i,pid in enumerate(pids) for t in glob.glob(f'/proc/{pid}/task/*')]
   time.sleep(1); T=threads(); cpus=sorted(os.sched_getaffinity(0)); mine=[int(x) for x in os.environ.get('C','').split()] or cpus
   def snap():
     c=collections.defaultdict(lambda:[0,0,0,0])
     for _,t,n in T:
       try: a=list(map(int,open(t+'/schedstat').read().split()))
       except OSError: continue
-      a.append(int(re.search(r'nr_migrations\s+:\s+(\d+)',open(t+'/sched').read())[1]) if n[:5] in('lanes','peers') else 0)
+      a.append(0)
       n=re.sub(r'-\d+$','',n)
       for i in range(4): c[n][i]+=a[i]
     return c,time.time()
   res=collections.defaultdict(list); when=collections.defaultdict(list); was=0
   def until(t): time.sleep(max(0,t-time.time()))
   for i in range(R*len(sets)):
-    s=sets[i%len(sets)]; until(t0+i*L-.25); put(s); pin=parse(s).get(4,0)
+    s=sets[i%len(sets)]; until(t0+i*L-.12); put(s); pin=parse(s).get(4,0)
     if pin or was:
       k=len(mine)//3
       for n,t,name in T:
@@ -36,7 +39,7 @@ try:
         try: os.sched_setaffinity(int(t.rsplit('/')[-1]), cpus if not pin else own if pin==2 else [own[w%k]] if w is not None else cpus)
         except OSError: pass
     was=pin
-    until(t0+i*L); a,ta=snap(); until(t0+(i+1)*L-.28); b,tb=snap(); when[s].append(2+i*L+L-1)
+    until(t0+i*L); a,ta=snap(); until(t0+(i+1)*L-.15); b,tb=snap(); when[s].append(2+i*L)
     res[s].append({n:[(y-x)/(tb-ta) for x,y in zip(a[n],b[n])] for n in b})
   r=json.loads(p.communicate()[0].splitlines()[-1]); rate=r['confirmed_per_s']+r['declined_per_s']
   out=[f"== {case} | {up} | {os.environ.get('K','')} {rate:.0f}/s {r['server_cores']:.2f}c p50 {r['transfer_ms']['p50']} p99 {r['transfer_ms']['p99']} missed {r['missed']} viol {r['violations']}"]
@@ -46,7 +49,8 @@ try:
     us=lambda *ns: f"{f(ns,0)/rate/1e3:.2f}/{f(ns,2)/1e3:.1f}k"
     tl=[r['timeline'][t] for t in when[s] if t<len(r['timeline'])]
     lat=' '.join(f"{st.median(x[k] or 0 for x in tl):.1f}" for k in ('p50_ms','p99_ms')) if tl else ''
-    out.append(f"{s:18} L {us('lanes','peers')} (peers {us('peers')}) api {us('api')} log {us('store-log')} mig {f(['lanes','peers'],3):.0f} | {lat}")
+    if 'callers' in case: rate=st.median(x['confirmed'] for x in tl); lat+=f' {rate:.0f}/s'
+    out.append(f"{s} L {us('lanes','peers')} api {us('api')} log {us('store-log')} | {lat}")
   print('\n'.join(out))
 except Exception as e:
   print('failed',repr(e),open(d+'/err').read()[-1500:]); p.terminate(); p.wait()

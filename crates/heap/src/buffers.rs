@@ -12,10 +12,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use meridian_node::thread_serves_callers;
-use mimalloc::MiMalloc;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
-use crate::recent::Size;
+use crate::recent::{Heap, relocate};
 
 /// Each class has blocks of twice the size of the one before. A larger block has mimalloc's page to itself.
 const SMALLEST_BYTES: usize = 8 << 10;
@@ -116,14 +115,13 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let buffer = Class::for_new(layout).and_then(Class::take);
         // SAFETY: the caller's duties are passed on.
-        let size = Size::of(layout);
-        buffer.or_else(|| size?.take()).unwrap_or_else(|| unsafe { MiMalloc.alloc(size.map_or(layout, Size::layout)) })
+        buffer.unwrap_or_else(|| unsafe { Heap.alloc(layout) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: likewise.
-        unsafe { match Size::of(layout).and_then(Size::take) { Some(block) => { block.write_bytes(0, layout.size()); block } None => MiMalloc.alloc_zeroed(Size::of(layout).map_or(layout, Size::layout)) } }
+        unsafe { Heap.alloc_zeroed(layout) }
     }
 
     #[inline]
@@ -132,28 +130,21 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             match Class::of(block) {
                 Some(class) => class.give_back(block),
-                None if Size::of(layout).is_some_and(|it| it.keep(block)) => {}
- None => MiMalloc.dealloc(block, Size::of(layout).map_or(layout, Size::layout)),
+                None => Heap.dealloc(block, layout),
             }
         }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        // SAFETY: the caller vouches for the new layout, and no more is copied than both blocks hold.
+        // SAFETY: the caller vouches for the new layout.
         unsafe {
             let wanted = Layout::from_size_align_unchecked(size, layout.align());
             match (Class::of(block), Class::for_new(wanted)) {
-                (None, None) => match (Size::of(layout), Size::of(wanted)) { (None, None) => return MiMalloc.realloc(block, layout, size), (old, new) if old == new => return block, _ => {} },
-                (old, new) if old == new => return block,
-                _ => {}
+                (None, None) => Heap.realloc(block, layout, size),
+                (old, new) if old == new => block,
+                _ => relocate(self, block, layout, wanted),
             }
-            let new = self.alloc(wanted);
-            if !new.is_null() {
-                new.copy_from_nonoverlapping(block, size.min(layout.size()));
-                self.dealloc(block, layout);
-            }
-            new
         }
     }
 }

@@ -1,13 +1,16 @@
-//! Each busy thread reuses the blocks that it freed last, which are still in its core's cache.
+//! Each thread that turns lanes reuses the blocks that it freed last, which are still in its core's cache.
 //!
 //! mimalloc works through all the free blocks of a page before it reuses one, and sends a block back to the thread
 //! that allocated it. So nearly every new block was a miss, and so was the link to the next one inside it.
 //! Here the addresses are kept in a stack for each size, and a block is not touched until its new owner writes to it.
 //! See journal/shape-of-a-node.md.
 
-use std::alloc::Layout;
+use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
+
+use meridian_node::thread_turns_lanes;
+use mimalloc::MiMalloc;
 
 const ALIGNMENT: usize = 16;
 const LARGEST_BYTES: usize = 32 << 10;
@@ -23,15 +26,19 @@ struct Stacks {
 
 thread_local! {
     static STACKS: Stacks = const {
-        Stacks { heights: [const { Cell::new(0) }; _], blocks: [const { [const { Cell::new(null_mut()) }; _] }; _] }
+        Stacks {
+            heights: [const { Cell::new(0) }; _],
+            blocks: [const { [const { Cell::new(null_mut()) }; _] }; _],
+        }
     };
 }
 
 /// They go up by 16 bytes to 128, and then by four to a doubling, as mimalloc's do.
 #[derive(Clone, Copy, PartialEq)]
-pub struct Size(usize);
+struct Size(usize);
 
 impl Size {
+    /// The bytes of each, and how many a thread keeps.
     const ALL: [(u16, u8); SIZES] = {
         let (mut all, mut bytes) = ([(0, 0); SIZES], ALIGNMENT);
         while bytes <= LARGEST_BYTES {
@@ -43,7 +50,7 @@ impl Size {
     };
 
     #[inline]
-    pub fn of(layout: Layout) -> Option<Self> {
+    fn of(layout: Layout) -> Option<Self> {
         (layout.size().wrapping_sub(1) < LARGEST_BYTES && layout.align() <= ALIGNMENT)
             .then(|| Self::of_bytes(layout.size()))
     }
@@ -56,13 +63,13 @@ impl Size {
 
     /// What every block of this size is allocated with.
     #[inline]
-    pub fn layout(self) -> Layout {
+    fn layout(self) -> Layout {
         // SAFETY: the alignment is a power of two, and the size is small.
         unsafe { Layout::from_size_align_unchecked(Self::ALL[self.0].0.into(), ALIGNMENT) }
     }
 
     #[inline]
-    pub fn take(self) -> Option<*mut u8> {
+    fn take(self) -> Option<*mut u8> {
         STACKS.with(|stacks| {
             let height = stacks.heights[self.0].get().checked_sub(1)?;
             stacks.heights[self.0].set(height);
@@ -72,10 +79,11 @@ impl Size {
 
     /// Returns false if the thread has enough.
     #[inline]
-    pub fn keep(self, block: *mut u8) -> bool {
+    fn keep(self, block: *mut u8) -> bool {
         STACKS.with(|stacks| {
             let height = stacks.heights[self.0].get();
-            let has_room = height < Self::ALL[self.0].1 && meridian_node::knob(3) != 0;
+            let has_room =
+                height < Self::ALL[self.0].1 && thread_turns_lanes() && meridian_node::knob(3) == 0;
             if has_room {
                 stacks.blocks[self.0][usize::from(height)].set(block);
                 stacks.heights[self.0].set(height + 1);
@@ -83,4 +91,86 @@ impl Size {
             has_room
         })
     }
+}
+
+/// mimalloc, behind the stacks.
+pub struct Heap;
+
+// SAFETY: every block of a `Size` is allocated with its layout, which serves any other of that `Size`. A block is on
+// a stack only while it is free.
+unsafe impl GlobalAlloc for Heap {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let size = Size::of(layout);
+        let layout = size.map_or(layout, Size::layout);
+        // SAFETY: the caller's duties are passed on.
+        size.and_then(Size::take).unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        let size = Size::of(layout);
+        // SAFETY: likewise, and a block from the stack is large enough.
+        unsafe {
+            let kept = size.and_then(Size::take).inspect(|it| it.write_bytes(0, layout.size()));
+            kept.unwrap_or_else(|| MiMalloc.alloc_zeroed(size.map_or(layout, Size::layout)))
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let size = Size::of(layout);
+        if !size.is_some_and(|it| it.keep(block)) {
+            // SAFETY: it was allocated with that layout.
+            unsafe { MiMalloc.dealloc(block, size.map_or(layout, Size::layout)) }
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller vouches for the new layout.
+        unsafe {
+            let wanted = Layout::from_size_align_unchecked(size, layout.align());
+            match (Size::of(layout), Size::of(wanted)) {
+                (None, None) => MiMalloc.realloc(block, layout, size),
+                (old, new) if old == new => block,
+                _ => relocate(self, block, layout, wanted),
+            }
+        }
+    }
+}
+
+/// Its caller has the duties of [`GlobalAlloc::realloc`].
+#[inline]
+pub unsafe fn relocate(
+    heap: &impl GlobalAlloc,
+    block: *mut u8,
+    old: Layout,
+    new: Layout,
+) -> *mut u8 {
+    // SAFETY: no more is copied than both blocks hold.
+    unsafe {
+        let moved = heap.alloc(new);
+        if !moved.is_null() {
+            moved.copy_from_nonoverlapping(block, new.size().min(old.size()));
+            heap.dealloc(block, old);
+        }
+        moved
+    }
+}
+
+#[test]
+fn every_length_has_a_size_that_holds_it_and_wastes_at_most_a_quarter() {
+    for bytes in 1..=LARGEST_BYTES {
+        let size = Size::of(Layout::from_size_align(bytes, 8).unwrap()).unwrap();
+        assert!(
+            (bytes..bytes + (bytes / 4).max(ALIGNMENT)).contains(&size.layout().size()),
+            "{bytes}"
+        );
+        assert!(Size::of(size.layout()) == Some(size));
+    }
+    let others = [(0, 1), (LARGEST_BYTES + 1, 8), (64, 2 * ALIGNMENT)];
+    assert!(
+        others.iter().all(|it| Size::of(Layout::from_size_align(it.0, it.1).unwrap()).is_none())
+    );
 }

@@ -54,7 +54,7 @@ pub mod policy {
     pub use crate::archive::voters_in_service;
     pub use crate::crew::{
         GAUGING, LONG_ROUND, PASS_MAX, PASSES, Planner, Relief, SOCKETS, WEIGHING, Worker,
-        choose_relief, is_flat_out, is_steady, share_out,
+        choose_relief, is_ample, is_flat_out, is_steady, share_out,
     };
     pub use crate::pace::Pacer;
     pub use crate::peers::GAP_MIN;
@@ -62,6 +62,7 @@ pub mod policy {
 }
 
 pub use archive::ArchiveOptions;
+pub use crew::thread_turns_lanes;
 pub use folder::{RESTORING, label};
 pub use log_output::LogOutput;
 pub use meridian_engine::relay::DIRECT_PEERS_MAX;

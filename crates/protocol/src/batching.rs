@@ -22,6 +22,8 @@ const PERIOD_MIN: Span = Span::from_micros(750);
 const PERIOD_MAX: Span = Span::from_millis(24);
 /// The least period under a steady load. A transfer is over in less, so one round ends before the next begins.
 const PERIOD_STEADY: Span = Span::from_millis(3);
+/// The same under an ample load. It follows the requests, since a cheaper transfer is no reason for shorter rounds.
+const PERIOD_AMPLE: Span = Span::from_millis(6);
 /// A lane that keeps rounds has a turn at the start of so many after its last request, to save being woken for the next.
 const ROUNDS_EXPECTANT: i64 = 8;
 /// It lengthens the round trips by which peers judge each other's health.
@@ -74,7 +76,11 @@ impl Period {
         let starved = i64::from(load.withheld.saturating_sub(WITHHELD_USUAL));
         let for_cores =
             (worth * starved / WITHHELD_STEP).min(BATCH_AMPLE * 1_000_000 / rate.max(1));
-        let least = if load.is_steady { PERIOD_STEADY.as_micros() } else { 0 };
+        let least = match (load.is_steady, load.is_ample) {
+            (false, _) => 0,
+            (true, true) if crate::knobs::knob(12) != 1 => PERIOD_AMPLE.as_micros(),
+            (true, _) => PERIOD_STEADY.as_micros(),
+        };
         let micros = for_load.max(for_cores).max(least).min(PERIOD_MAX.as_micros());
         let doublings = (micros / PERIOD_MIN.as_micros()).checked_ilog2();
         Self(doublings.map_or(Span::ZERO, |doublings| PERIOD_MIN * (1 << doublings)))
@@ -84,18 +90,29 @@ impl Period {
     /// a second batch adds only frames, which ample batches can afford.
     fn between_batches(self, load: Load) -> Span {
         let requests = self.0.as_micros() * i64::from(load.requests_per_s) / 1_000_000;
-        if crate::knobs::knob(1) > 0 { return self.0; }
-        self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE { 8 } else { 16 })
+        if crate::knobs::knob(1) > 0 {
+            return self.0;
+        }
+        self.sixteenths(
+            if (load.node > HEAVY && crate::knobs::knob(12) != 3
+                || load.is_ample && crate::knobs::knob(12) == 2)
+                && requests > BATCH_AMPLE
+            {
+                8
+            } else {
+                16
+            },
+        )
     }
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        self.sixteenths(6)
+        self.sixteenths(6 ^ crate::knobs::knob(13) as i64)
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        self.sixteenths(2)
+        self.sixteenths(2 ^ crate::knobs::knob(14) as i64)
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
@@ -108,7 +125,12 @@ impl Period {
         self.sixteenths(2 ^ crate::knobs::knob(6) as i64)
     }
 
-    /// The same for a thread that serves clients.
+    /// How long replies wait for more, if the node keeps rounds.
+    pub fn reply_wait(self) -> Span {
+        self.sixteenths(4 ^ crate::knobs::knob(15) as i64)
+    }
+
+    /// The mean time between the wake-ups of a busy thread that serves clients.
     pub fn client_pace(self) -> Span {
         self.sixteenths(2)
     }
@@ -201,7 +223,9 @@ impl Batching {
         if self.is_across_regions && load.node > heavy {
             self.period = self.period.max(PERIOD_ACROSS_REGIONS);
         }
-        if crate::knobs::knob(1) > 0 && load.is_steady { self.period = Period(Span::from_micros(crate::knobs::knob(1).into())); }
+        if crate::knobs::knob(1) > 0 && load.is_steady {
+            self.period = Period(Span::from_micros(crate::knobs::knob(1).into()));
+        }
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
     }
 
@@ -272,7 +296,8 @@ impl Batching {
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self.next(self.period.sixteenths(8 ^ crate::knobs::knob(10) as i64), self.period.linger());
+        let at = self
+            .next(self.period.sixteenths(8 ^ crate::knobs::knob(10) as i64), self.period.linger());
         *self.propose_at.get_or_insert(at)
     }
 
@@ -328,6 +353,7 @@ mod tests {
         requests_per_s: 10_000,
         is_flat_out: false,
         is_steady: false,
+        is_ample: false,
     };
 
     /// A lane whose own count of time has nothing to do with true time.

@@ -18,7 +18,7 @@ pub fn follow() {
             for (knob, value) in KNOBS.iter().zip(text.split(' ')) {
                 knob.store(value.parse().unwrap_or(0), Relaxed);
             }
-            std::thread::sleep(std::time::Duration::from_millis(100));
+            std::thread::sleep(std::time::Duration::from_millis(40));
         }
     });
 }

@@ -19,9 +19,15 @@ const MACHINE_TICK: f64 = 0.01;
 /// Threads that sleep often lose a quarter of their time in waking, so a lane may be full well below 1.
 const LANE_FULL: f64 = 0.7;
 const CORES_FULL: f64 = 0.9;
+/// Of the threads' time spent waiting for a core. Twice as much of the cores may be in use.
+const SPARE_UNTIL: f64 = 0.25;
 /// Requests a second at which a node begins to keep rounds, and ceases to. Below these a round has too few to save much.
 const STEADY_FROM: f64 = 1_500.0;
 const STEADY_UNTIL: f64 = 1_000.0;
+/// The same for rounds of twice the length. Beyond these, the shorter ones would soon need a second thread.
+const AMPLE_FROM: f64 = 160_000.0;
+const AMPLE_UNTIL: f64 = 130_000.0;
+const MANY_REQUESTS: usize = 30_000;
 
 pub struct Gauge {
     loads: Vec<AtomicU16>,
@@ -30,10 +36,12 @@ pub struct Gauge {
     node: AtomicU16,
     requests_per_s: AtomicU32,
     is_steady: AtomicBool,
+    is_ample: AtomicBool,
+    has_cores_to_spare: AtomicBool,
     /// Since the loads were last worked out.
     requests: AtomicUsize,
     steady_requests: AtomicUsize,
-    bulk_nanos: AtomicU64,
+    discounted_nanos: AtomicU64,
     /// How many lanes could run at once.
     width: f64,
     cores: f64,
@@ -75,16 +83,17 @@ impl Gauge {
             node: AtomicU16::new(0),
             requests_per_s: AtomicU32::new(0),
             is_steady: AtomicBool::new(false),
+            is_ample: AtomicBool::new(false),
+            has_cores_to_spare: AtomicBool::new(false),
             requests: AtomicUsize::new(0),
             steady_requests: AtomicUsize::new(0),
-            bulk_nanos: AtomicU64::new(0),
+            discounted_nanos: AtomicU64::new(0),
             width: lanes.min(cores) as f64,
             cores: cores as f64,
             tally: Mutex::new(Tally { in_turns, machine, ..Tally::default() }),
         }
     }
 
-    /// Each thread of the crew calls it once.
     pub fn watch_this_thread(&self) {
         self.tally.lock().threads.extend(Schedule::of_this_thread());
     }
@@ -98,9 +107,19 @@ impl Gauge {
         self.steady_requests.fetch_add(requests, Relaxed);
     }
 
-    /// Bulk reads get no cheaper with a longer period, so their time is not the node's load.
-    pub fn discount_bulk(&self, took: Duration) {
-        self.bulk_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+    /// Whether its threads get a core as soon as they want one, and the process leaves some unused.
+    pub fn has_cores_to_spare(&self) -> bool {
+        self.has_cores_to_spare.load(Relaxed)
+    }
+
+    /// Bulk reads and polling get no cheaper with a longer period, so their time is not the node's load.
+    pub fn discount(&self, took: Duration) {
+        self.discounted_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+    }
+
+    /// Whether the threads that serve callers have so much to do that replies had better wait for company.
+    pub fn has_many_requests(&self) -> bool {
+        self.requests_per_s.load(Relaxed) as usize * self.loads.len() >= MANY_REQUESTS
     }
 
     pub fn load(&self, lane: usize) -> Load {
@@ -111,6 +130,7 @@ impl Gauge {
             requests_per_s: self.requests_per_s.load(Relaxed),
             is_flat_out: self.flat_out[lane].load(Relaxed),
             is_steady: self.is_steady.load(Relaxed),
+            is_ample: self.is_ample.load(Relaxed),
         }
     }
 
@@ -133,19 +153,21 @@ impl Gauge {
         let withheld = (wanted - running) / wanted.max(f64::EPSILON);
         self.withheld.store((100.0 * withheld).round() as Percent, Relaxed);
         let seconds = std::mem::take(&mut tally.period).as_secs_f64();
-        let bulk = Duration::from_nanos(self.bulk_nanos.swap(0, Relaxed)).as_secs_f64();
-        let node = wanted.max(tally.in_turns.iter().sum()) - bulk;
+        let discounted = Duration::from_nanos(self.discounted_nanos.swap(0, Relaxed)).as_secs_f64();
+        let node = wanted.max(tally.in_turns.iter().sum()) - discounted;
         self.node.store((100.0 * node / seconds).round() as Percent, Relaxed);
         let requests = self.requests.swap(0, Relaxed) as f64 / self.loads.len() as f64;
         self.requests_per_s.store((requests / seconds) as u32, Relaxed);
         let steady = self.steady_requests.swap(0, Relaxed) as f64 / seconds;
         self.is_steady.store(is_steady(self.is_steady.load(Relaxed), steady), Relaxed);
+        self.is_ample.store(is_ample(self.is_ample.load(Relaxed), steady), Relaxed);
         let shares = share_out(wanted, running, &tally.in_turns, self.width);
         for (load, share) in self.loads.iter().zip(shares) {
             load.store((100.0 * share / seconds).round() as Percent, Relaxed);
         }
         let before = std::mem::replace(&mut tally.cpu_seconds, cpu_seconds());
         let of_cores = (tally.cpu_seconds - before) / seconds / self.cores;
+        self.has_cores_to_spare.store(withheld.max(of_cores / 2.0) < SPARE_UNTIL, Relaxed);
         for (flag, in_turns) in self.flat_out.iter().zip(&tally.in_turns) {
             flag.store(is_flat_out(in_turns / seconds, withheld, of_cores), Relaxed);
         }
@@ -156,6 +178,11 @@ impl Gauge {
 /// See [`Load::is_steady`].
 pub fn is_steady(was_steady: bool, requests_per_s: f64) -> bool {
     requests_per_s >= if was_steady { STEADY_UNTIL } else { STEADY_FROM }
+}
+
+/// See [`Load::is_ample`].
+pub fn is_ample(was_ample: bool, requests_per_s: f64) -> bool {
+    requests_per_s >= if was_ample { AMPLE_UNTIL } else { AMPLE_FROM }
 }
 
 /// Whether a lane would be as late on any such machine. It takes the shares of the time that the lane

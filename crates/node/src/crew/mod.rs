@@ -12,6 +12,7 @@ mod gauge;
 mod plan;
 mod relief;
 
+use std::cell::Cell;
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
@@ -19,6 +20,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
+use meridian_time::Span;
 use meridian_timekeeper::Alarm;
 use meridian_timekeeper::precise::tighten_timers;
 use parking_lot::Mutex;
@@ -27,7 +29,7 @@ use tokio::sync::Notify;
 
 use crate::pace::{Pacer, SharedPeriod, thread_cpu};
 use gauge::Gauge;
-pub use gauge::{PERIOD as GAUGING, is_flat_out, is_steady, share_out};
+pub use gauge::{PERIOD as GAUGING, is_ample, is_flat_out, is_steady, share_out};
 pub use plan::{Planner, SOCKETS, Worker};
 pub use relief::{Relief, choose as choose_relief};
 
@@ -39,8 +41,20 @@ pub const PASSES: usize = 2;
 pub const PASS_MAX: Duration = Duration::from_micros(500);
 /// A round takes all that has come, so it is this long only if work has queued for the thread.
 pub const LONG_ROUND: Duration = Duration::from_millis(1);
+/// About what it costs a hand to sleep and be woken. See journal/shape-of-a-node.md.
+const POLLING: Duration = Duration::from_micros(50);
 /// For a worker with no lane.
 const FOR_EVER: Duration = Duration::from_secs(3_600);
+
+thread_local! {
+    static TURNS_LANES: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Such a thread lasts as long as its process. It is safe to ask from within an allocator.
+#[inline]
+pub fn thread_turns_lanes() -> bool {
+    TURNS_LANES.get()
+}
 
 /// What sits in a seat.
 pub trait Work: Send + 'static {
@@ -71,6 +85,7 @@ pub struct Crew {
     /// Worker `n` is hand `n - 1`.
     hands: OnceLock<Vec<Thread>>,
     relief: Mutex<Option<Relief>>,
+    uses_hands: AtomicBool,
     pub gauge: Gauge,
 }
 
@@ -88,6 +103,7 @@ impl Crew {
             sockets_bell: Notify::new(),
             hands: OnceLock::new(),
             relief: Mutex::new(None),
+            uses_hands: AtomicBool::new(false),
             gauge: Gauge::new(lanes),
         }
     }
@@ -188,22 +204,45 @@ impl Crew {
         (next, now - began)
     }
 
+    /// Each thread of the crew calls it once.
+    fn enlist(&self) {
+        TURNS_LANES.set(true);
+        self.gauge.watch_this_thread();
+    }
+
     fn is_summoned(&self, worker: Worker) -> bool {
         self.seats.iter().any(|it| it.summoned.load(SeqCst) && it.worker.load(SeqCst) == worker)
     }
 
+    /// Callers that wait for each answer keep the hands busy with no period, and then the next summons is seldom far off.
+    fn poll_for_summons(&self, worker: Worker, until: Instant) {
+        let began = Instant::now();
+        while !self.is_summoned(worker) && Instant::now() < until {
+            std::hint::spin_loop();
+        }
+        self.gauge.discount(began.elapsed());
+    }
+
     fn work_as_hand(&self, worker: Worker, period: &SharedPeriod) {
         tighten_timers();
-        self.gauge.watch_this_thread();
+        self.enlist();
         let mut pacer = Pacer::default();
         loop {
             let (due, _) = self.round(worker);
-            if crate::knob(11) > 0 {
-                let until = Instant::now() + period.get().hand_pace().to_duration();
-                while Instant::now() < until { std::hint::spin_loop() }
-                if due < until + Duration::from_secs(1) { continue; }
-            }
             pacer.rest(period.get().hand_pace().to_duration());
+            if period.get().0 == Span::ZERO && self.gauge.has_cores_to_spare() {
+                self.poll_for_summons(
+                    worker,
+                    due.min(
+                        Instant::now()
+                            + if crate::knob(11) > 0 {
+                                Duration::from_micros(crate::knob(11) as u64 - 1)
+                            } else {
+                                POLLING
+                            },
+                    ),
+                );
+            }
             while !self.is_summoned(worker)
                 && let Some(wait) = due.checked_duration_since(Instant::now())
             {
@@ -218,7 +257,7 @@ impl Crew {
         mut planner: Planner,
         period: SharedPeriod,
     ) {
-        self.gauge.watch_this_thread();
+        self.enlist();
         let (mut weighed_at, mut weighed_cpu) = (Instant::now(), thread_cpu());
         let (mut in_lanes, mut in_long_rounds) = (Duration::ZERO, Duration::ZERO);
         let mut cpu_after_long_round = None;
@@ -239,11 +278,12 @@ impl Crew {
                 let cpu = thread_cpu();
                 let in_sockets = (cpu - weighed_cpu).saturating_sub(in_lanes);
                 planner.has_backlog = std::mem::take(&mut in_long_rounds) > in_lanes / 2;
+                planner.is_ample = self.gauge.load(0).is_ample;
                 self.weigh(&mut planner, now - weighed_at, in_sockets);
                 (weighed_at, weighed_cpu, in_lanes) = (now, cpu, Duration::ZERO);
             }
             period.set_uses_hands(planner.uses_hands());
-            if planner.uses_hands() || crate::knob(0) > 1 {
+            if planner.uses_hands() {
                 due = due.min(weighed_at + WEIGHING);
             }
             if due <= now || self.is_summoned(SOCKETS) {
@@ -272,8 +312,22 @@ impl Crew {
     fn follow(&self, plan: &[Worker]) {
         let forced = crate::knob(0) as usize;
         for (lane, (seat, &worker)) in self.seats.iter().zip(plan).enumerate() {
-            self.assign(seat, match forced { 0 => worker, 1..10 => lane % forced, _ => 1 + lane % (forced - 10) });
+            self.assign(
+                seat,
+                match forced {
+                    0 => worker,
+                    1..10 => lane % forced,
+                    21 => lane.min(1),
+                    _ => 1 + lane % (forced - 10),
+                },
+            );
         }
+        self.uses_hands
+            .store(self.seats.iter().any(|it| it.worker.load(Relaxed) != SOCKETS), Relaxed);
+    }
+
+    pub fn uses_hands(&self) -> bool {
+        self.uses_hands.load(Relaxed)
     }
 
     pub fn relief(&self) -> Option<Relief> {

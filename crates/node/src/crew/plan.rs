@@ -18,14 +18,19 @@ struct Limits {
 
 /// The first hands cost half as much again, so they are put off. Each further one costs little.
 const BESIDE_SOCKETS: Limits = Limits { full: 0.9, comfortable: 0.82 };
+/// One hand works beside the sockets' thread, which keeps a share of the lanes. Two full threads seldom sleep.
+const IN_A_PAIR: Limits = Limits { full: 0.88, comfortable: 0.75 };
 const ON_HANDS: Limits = Limits { full: 0.7, comfortable: 0.55 };
 /// One weighing this high means that the load has leapt, by no one knows how much.
 const SATURATED: f64 = 0.95;
 /// So much CPU in one round beside the sockets means a flood. A steady load that fits there takes half of it at most.
 const FLOODED_ROUND: Duration = Duration::from_millis(6);
-/// What is left of the loads once threads no longer wake each other and pass memory between cores.
-const SOCKETS_WITHOUT_HANDS: f64 = 0.4;
-const LANES_WITHOUT_HANDS: f64 = 0.6;
+/// What is left of the lanes' and the sockets' loads once threads no longer wake each other. An ample load
+/// is mostly rows, which cost the same on any thread.
+const WITHOUT_HANDS: (f64, f64) = (0.6, 0.4);
+const AMPLE_WITHOUT_HANDS: (f64, f64) = (0.85, 0.6);
+const WITHOUT_THE_PAIR: (f64, f64) = (0.75, 0.75);
+const AMPLE_WITHOUT_THE_PAIR: (f64, f64) = (0.92, 0.92);
 /// How long there must have been room. It doubles after each step that soon had to be taken back.
 const PATIENCE_MIN: Duration = Duration::from_millis(300);
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
@@ -37,6 +42,8 @@ pub struct Planner {
     /// Whether the sockets' thread spent most of the last weighing in long rounds. Being nearly full
     /// shows less: a thread fills its time with shorter turns, and hands would only do the same.
     pub has_backlog: bool,
+    /// See [`Load::is_ample`](meridian_engine::Load::is_ample).
+    pub is_ample: bool,
     hands_max: usize,
     workers: Vec<Worker>,
     lanes: Vec<f64>,
@@ -50,6 +57,7 @@ impl Planner {
     pub fn new(lanes: usize, hands_max: usize) -> Self {
         Self {
             has_backlog: true,
+            is_ample: false,
             hands_max,
             workers: vec![SOCKETS; lanes],
             lanes: vec![0.0; lanes],
@@ -93,12 +101,19 @@ impl Planner {
         if self.gathered_for.take_if(|so_far| *so_far > SOON).is_some() {
             self.patience = PATIENCE_MIN;
         }
-        let limits = if self.uses_hands() { ON_HANDS } else { BESIDE_SOCKETS };
+        let limits = match self.hands() {
+            0 => BESIDE_SOCKETS,
+            hands if self.is_pair(hands) => IN_A_PAIR,
+            _ => ON_HANDS,
+        };
         if (leapt || load > limits.full)
             && (self.uses_hands() || self.has_backlog || load > SATURATED)
         {
-            let least =
-                if leapt { 2 * self.hands() } else { self.hands() }.max(2).min(self.hands_max);
+            let least = match leapt {
+                true => (2 * self.hands()).max(2),
+                false => self.hands().max(if self.is_pair(1) { 1 } else { 2 }),
+            };
+            let least = least.min(self.hands_max);
             let hands = self.fewest_hands().unwrap_or(self.hands_max).max(least);
             if hands > self.hands() {
                 self.doubt_gathering();
@@ -106,11 +121,12 @@ impl Planner {
             self.deal(hands, load);
         } else if let Some(hands) = fewer.filter(|_| self.room_for >= self.patience) {
             self.gathered_for = Some(Duration::ZERO);
+            let (lanes, sockets) = self.left_without_hands();
             self.deal(hands, load);
             // The loads were weighed with hands. As they are, they would undo the move at once.
             if hands == 0 {
-                self.lanes.iter_mut().for_each(|load| *load *= LANES_WITHOUT_HANDS);
-                self.sockets *= SOCKETS_WITHOUT_HANDS;
+                self.lanes.iter_mut().for_each(|load| *load *= lanes);
+                self.sockets *= sockets;
             }
         }
         &self.workers
@@ -137,16 +153,39 @@ impl Planner {
 
     /// The fewest with which no thread would be more than comfortable, or than one lane makes it.
     fn fewest_hands(&self) -> Option<usize> {
-        let alone = without_hands(&self.lanes, self.sockets);
+        let (lanes, sockets) = self.left_without_hands();
+        let alone = self.lanes.iter().sum::<f64>() * lanes + self.sockets * sockets;
         let limit = self.lanes.iter().copied().fold(ON_HANDS.comfortable, f64::max);
         // A hot lane's load is its requests, and would not shrink.
         let has_hot_lane = limit > ON_HANDS.comfortable;
         if self.uses_hands() && alone < BESIDE_SOCKETS.comfortable && !has_hot_lane {
             return Some(0);
         }
-        // One hand for several lanes has all the cost of hands and little of the gain.
+        if self.is_pair(1)
+            && fullest(&self.pack(1), &self.lanes, self.sockets) <= IN_A_PAIR.comfortable
+        {
+            return Some(1);
+        }
+        // One hand for all the lanes has all the cost of hands and little of the gain.
         let mut choices = self.hands_max.min(2)..=self.hands_max;
         choices.find(|&hands| fullest(&self.pack(hands), &self.lanes, self.sockets) <= limit)
+    }
+
+    /// Only under an ample load. Lighter ones need hands for their many turns, whose packets must not wait for a lane.
+    fn is_pair(&self, hands: usize) -> bool {
+        hands == 1
+            && self.hands_max > 1
+            && (self.is_ample || self.hands() == 1)
+            && crate::knob(21) == 0
+    }
+
+    fn left_without_hands(&self) -> (f64, f64) {
+        match (self.is_pair(self.hands()), self.is_ample) {
+            (false, false) => WITHOUT_HANDS,
+            (false, true) => AMPLE_WITHOUT_HANDS,
+            (true, false) => WITHOUT_THE_PAIR,
+            (true, true) => AMPLE_WITHOUT_THE_PAIR,
+        }
     }
 
     fn deal(&mut self, hands: usize, load: f64) {
@@ -157,26 +196,21 @@ impl Planner {
         }
     }
 
-    /// Heaviest first, each to the emptiest hand, which leaves a hot lane to itself.
+    /// Heaviest first, each to the emptiest thread, which leaves a hot lane to itself.
     fn pack(&self, hands: usize) -> Vec<Worker> {
         let mut workers = vec![SOCKETS; self.lanes.len()];
         let mut order: Vec<_> = (0..self.lanes.len()).collect();
         order.sort_by(|&a, &b| self.lanes[b].total_cmp(&self.lanes[a]));
-        let mut filled = vec![0.0_f64; hands];
+        let first = if hands == 0 || self.is_pair(hands) { SOCKETS } else { 1 };
+        let mut filled = vec![0.0_f64; 1 + hands];
+        filled[SOCKETS] = self.sockets.max(f64::EPSILON);
         for lane in order {
-            let Some(hand) = (0..hands).min_by(|&a, &b| filled[a].total_cmp(&filled[b])) else {
-                break;
-            };
-            filled[hand] += self.lanes[lane].max(f64::EPSILON);
-            workers[lane] = hand + 1;
+            let emptiest = (first..=hands).min_by(|&a, &b| filled[a].total_cmp(&filled[b]));
+            workers[lane] = emptiest.expect("there is a thread");
+            filled[workers[lane]] += self.lanes[lane].max(f64::EPSILON);
         }
         workers
     }
-}
-
-/// What the sockets' thread would have if it took back these loads from the hands.
-fn without_hands(lanes: &[f64], sockets: f64) -> f64 {
-    lanes.iter().sum::<f64>() * LANES_WITHOUT_HANDS + sockets * SOCKETS_WITHOUT_HANDS
 }
 
 /// The load of the fullest thread that has a lane.
@@ -242,6 +276,15 @@ mod tests {
         assert_eq!(planner.meet_flood(FLOODED_ROUND), Some(&[1, 2, 3, 1][..]));
         assert_eq!(after(planner, 100, [0.1; 4]), [SOCKETS; 4]);
         assert_eq!(Planner::new(4, 1).meet_flood(FLOODED_ROUND), None);
+    }
+
+    #[test]
+    fn an_ample_load_fills_two_threads_before_it_takes_more_and_is_not_tried_on_one() {
+        let planner = &mut Planner { is_ample: true, ..Planner::new(4, 4) };
+        assert_eq!(after(planner, 100, [0.28; 4]), [1, SOCKETS, 1, SOCKETS]);
+        assert!((0..1_000).all(|_| after(planner, 1, [0.22; 4]) == [1, SOCKETS, 1, SOCKETS]));
+        assert_eq!(after(planner, 100, [0.42; 4]), [1, 2, 3, 4]);
+        assert_eq!(after(planner, 100, [0.1; 4]), [SOCKETS; 4]);
     }
 
     #[test]

@@ -8,7 +8,8 @@ use meridian_engine::{
     Config, Effect, Engine, Input, LogBatch, ProvedPast, Rounds, Status, Stored,
 };
 use meridian_model::Endpoint;
-use meridian_store::{Book, Disk, Log, Store};
+use meridian_store::{Book, Company, Disk, Log, Store};
+use meridian_time::Span;
 use meridian_timekeeper::generation;
 
 use super::bulk::BulkShare;
@@ -16,12 +17,15 @@ use super::inbox::Mail;
 use super::{Callers, Lanes, Report, World};
 use crate::crew::Work;
 use crate::nonces::{LaneTokens, TokenFile};
+use crate::pace::Replies;
 use crate::peers::Outgoing;
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
 const WAIT_MAX: Duration = Duration::from_millis(100);
 /// A turn this long is seen by clients, and soon by the followers' election timers.
 const SLOW_TURN: Duration = Duration::from_millis(100);
+/// Far below what makes a disk count as slow.
+const UNASKED_SYNC_WAIT_MAX: Span = Span::from_millis(6);
 /// Held frames that are due within this leave now, and so save a turn.
 const RIDE_EARLY: Duration = Duration::from_micros(50);
 
@@ -49,6 +53,8 @@ pub struct Driver {
     /// What waits for the end of the crew's round.
     batches: Vec<LogBatch>,
     has_replied: bool,
+    /// The threads that serve callers have replies for which they have not been woken.
+    has_unrung_replies: bool,
     /// When the frames that wait for a ride must leave without one.
     held_until: Option<Instant>,
     turns: u64,
@@ -81,6 +87,7 @@ impl Work for Driver {
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
         lane.hears_a_majority.store(self.engine.hears_a_majority(), Relaxed);
         lane.standing.store(self.engine.standing() as u8, Relaxed);
+        lane.replicas.store(self.engine.replica_count(), Relaxed);
         let rounds = self.engine.rounds();
         lanes.period.set(self.engine.period(), rounds, read_at);
 
@@ -120,11 +127,15 @@ impl Work for Driver {
     /// The log and the clients' threads start on what they are given at once. So they are given all
     /// the round's work together, which then shares a sync and a packet.
     fn flush(&mut self) {
-        let patience = self.engine.period().sync_wait().to_duration();
-        self.batches.drain(..).for_each(|batch| self.log.persist_in_company(batch, patience));
-        if std::mem::take(&mut self.has_replied) {
+        self.persist();
+        let has_replied = std::mem::take(&mut self.has_replied);
+        if has_replied {
             self.callers.end_turn();
-            self.node.lanes.period.ring_for_replies();
+        }
+        if has_replied || self.has_unrung_replies {
+            let may_wait = self.node.lanes.crew.gauge.has_many_requests();
+            let replies = Replies { are_new: has_replied, are_last: !self.engine.owes_replies() };
+            self.has_unrung_replies = !self.node.lanes.period.ring_for(replies, may_wait);
         }
     }
 }
@@ -152,6 +163,7 @@ impl Driver {
             bulk: BulkShare { ready_at: Instant::now() },
             batches: Vec::new(),
             has_replied: false,
+            has_unrung_replies: false,
             held_until: None,
             turns: 0,
             busy: Duration::ZERO,
@@ -171,7 +183,37 @@ impl Driver {
         {
             let took = began.elapsed();
             self.bulk.spend(began, took + to_come.to_duration());
-            self.node.lanes.crew.gauge.discount_bulk(took);
+            self.node.lanes.crew.gauge.discount(took);
+        }
+    }
+
+    fn persist(&mut self) {
+        if self.batches.is_empty() {
+            return;
+        }
+        let (period, lanes) = (self.engine.period(), &self.node.lanes);
+        let next_write = |rounds: Rounds| {
+            Instant::now()
+                + (rounds.until_next + period.linger() + period.sync_wait()).to_duration()
+        };
+        let k = crate::knob(16);
+        for batch in self.batches.drain(..) {
+            // Nothing waits for a batch that asks for no sync, so it can go with the next round's.
+            let patience = if batch.sync || k & 1 != 0 {
+                period.sync_wait()
+            } else {
+                period.0.min(UNASKED_SYNC_WAIT_MAX)
+            };
+            let company = Company {
+                patience: patience.to_duration(),
+                groups: if k & 2 != 0 { 0 } else { lanes.replicas() },
+                next_write: lanes
+                    .period
+                    .rounds()
+                    .filter(|_| batch.sync && k & 4 == 0)
+                    .map(next_write),
+            };
+            self.log.persist_in_company(batch, company);
         }
     }
 
@@ -207,9 +249,10 @@ impl Driver {
                 self.outgoing.push(Outgoing { to, frame, direct, may_wait })
             }
             Effect::Persist(batch) => {
-                self.node.lanes.lanes[usize::from(self.me.lane)]
-                    .written
-                    .store(batch.number, Relaxed);
+                if batch.sync {
+                    let lane = &self.node.lanes.lanes[usize::from(self.me.lane)];
+                    lane.written.store(batch.number, Relaxed);
+                }
                 self.batches.push(batch)
             }
             Effect::Keep(nonces) => self.nonces.keep(nonces),

@@ -45,13 +45,7 @@ impl Frames {
         if bytes.len() > KEPT_BYTES_MAX {
             self.bytes = BytesMut::new();
         }
-        let mut fetched = 0;
         let frame = move |(from, length, is_under_newer_file)| {
-            if crate::knob(9) > 0 {
-                let ahead = (length as usize + crate::knob(9) as usize).min(bytes.len());
-                meridian_model::prefetch_all(&bytes[fetched.min(ahead)..ahead]);
-                fetched = ahead - length as usize;
-            }
             let frame = bytes.split_to(length as usize);
             match is_under_newer_file {
                 false => Input::Frame { from, frame },

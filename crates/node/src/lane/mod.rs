@@ -22,6 +22,7 @@ use meridian_model::{
     Endpoint, GroupId, NodeId, Overload, Refusal, Reply, Request, Sharding, Topology, WalletId,
 };
 use meridian_store::Book;
+use meridian_time::Span;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -37,6 +38,9 @@ pub use world::{Surroundings, World};
 
 /// For the bounds on memory in front of the engine, which admission should leave unreached.
 pub const FULL: Refusal = Overload::Full.refusal();
+
+/// It is short beside the time that admission remembers, and long beside a round.
+const FRONTS_TURN: Span = Span::from_millis(48);
 
 /// What a lane tells of itself when asked.
 #[derive(Clone, Debug)]
@@ -62,6 +66,7 @@ struct Lane {
     is_sick: AtomicBool,
     hears_a_majority: AtomicBool,
     standing: AtomicU8,
+    replicas: AtomicUsize,
     /// The numbers of its newest batches for the log.
     written: AtomicU64,
     synced: AtomicU64,
@@ -122,6 +127,10 @@ impl Lanes {
         proofs.reduce(ProvedPast::beside).unwrap_or_default()
     }
 
+    fn replicas(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.replicas.load(Relaxed)).sum()
+    }
+
     fn is_syncing(&self) -> bool {
         self.lanes.iter().any(|lane| lane.written.load(Relaxed) > lane.synced.load(Relaxed))
     }
@@ -176,13 +185,27 @@ impl Lanes {
         wallet.map_or(0, |wallet| self.of_group(self.sharding.group_of(wallet)))
     }
 
+    /// The lane that takes all of the next round's requests, while one thread turns them all. Each group then gets one
+    /// full message where it would get one from each lane. The lanes take turns, so that all know how much their leaders
+    /// can take, and share what piles up behind one that has stopped.
+    fn only_front(&self) -> Option<usize> {
+        let round_at = self
+            .period
+            .next_round()
+            .filter(|_| crate::knob(2) == 2 || !self.crew.uses_hands() && crate::knob(2) == 0)?;
+        Some((round_at.as_nanos() / FRONTS_TURN.as_nanos()) as usize % self.count())
+    }
+
     /// For a batch, by each request's first wallet. It passes over a lane that has too much to do.
     pub fn dealer(&self) -> impl Fn(Option<WalletId>) -> usize {
+        let only_front = self.only_front();
         let batch = || self.relieved_batches.fetch_add(1, Relaxed);
         let relief = self.crew.relief().map(|it| (it.lane, it.stand_in(batch())));
         move |wallet| {
+            if let Some(lane) = only_front {
+                return lane;
+            }
             let own = self.of_wallet(wallet);
- if crate::knob(2) > 0 { return own % crate::knob(2) as usize; }
             relief.filter(|&(lane, _)| lane == own).map_or(own, |(_, stand_in)| stand_in)
         }
     }

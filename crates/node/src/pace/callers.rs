@@ -1,50 +1,78 @@
 //! When a thread that serves payers wakes, while its node keeps rounds.
 //!
 //! A request that comes between two rounds would only wait in a lane. So it waits in its socket, where it wakes nobody.
-//! The thread sleeps until just before the next round, or until a lane has replies for it.
+//! The thread sleeps until just before the next round, or until a lane has enough replies for it.
+//! Each wake-up costs a read and a write of every busy connection, so replies wait a little for more.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock};
-use std::thread::Thread;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
 use meridian_engine::Rounds;
 use meridian_time::Span;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Builder, Handle};
 
 use super::{Pacer, SharedPeriod, run_on_thread, thread_cpu};
 
 /// The least time before a round at which the thread wakes. A request that misses its round waits a whole one.
 const LEAD_MIN: Span = Span::from_micros(250);
-/// A thread that is busy for more of a round than one part in this many could not do its work just before the next.
-const BUSY_PARTS: i64 = 3;
+/// A thread that is busy for more of a round than this has little sleep to lose, and must keep up with its sockets.
+const BUSY_PERCENT: i64 = 60;
 /// Nothing but replies ends its sleep, so this bounds the delay of its timers and of new connections.
 const SLEEP_MAX: Span = Span::from_millis(3);
 
+/// What a lane has handed over.
+#[derive(Clone, Copy)]
+pub struct Replies {
+    pub are_new: bool,
+    /// Whether the lane has no more to come.
+    pub are_last: bool,
+}
+
 #[derive(Default)]
 pub struct Bell {
-    /// Replies have come since the thread last began to run its tasks.
-    has_rung: AtomicBool,
-    thread: OnceLock<Thread>,
+    state: Mutex<Sleeper>,
+    sound: Condvar,
+}
+
+#[derive(Default)]
+struct Sleeper {
+    /// When the first replies came since the thread last began to run its tasks.
+    has_replies_since: Option<Span>,
+    has_rung: bool,
+    /// When it wakes by itself, if it sleeps by the bell.
+    timer: Option<Span>,
+}
+
+impl Sleeper {
+    /// Returns whether the replies need no further call.
+    fn ring_for(&mut self, replies: Replies, now: Span, wait: Span) -> bool {
+        if replies.are_new {
+            self.has_replies_since.get_or_insert(now);
+        }
+        let Some(since) = self.has_replies_since else { return true };
+        let wakes_soon = self.timer.is_some_and(|at| at - now <= wait);
+        self.has_rung |= !wakes_soon && (replies.are_last || now - since >= wait);
+        wakes_soon || self.has_rung
+    }
 }
 
 impl Bell {
-    pub fn ring(&self) {
-        if !self.has_rung.swap(true, SeqCst) {
-            self.thread.get().inspect(|it| it.unpark());
+    pub fn ring_for(&self, replies: Replies, now: Span, wait: Span) -> bool {
+        let mut state = self.state.lock();
+        let (is_settled, has_rung) = (state.ring_for(replies, now, wait), state.has_rung);
+        drop(state);
+        if has_rung {
+            self.sound.notify_one();
         }
+        is_settled
     }
 
-    fn wait(&self, most: Duration) {
-        self.thread.get_or_init(std::thread::current);
-        let until = Instant::now() + most;
-        while !self.has_rung.load(SeqCst)
-            && let Some(wait) = until.checked_duration_since(Instant::now())
-        {
-            std::thread::park_timeout(wait);
-        }
+    fn wait(&self, until: Span) {
+        let mut state = self.state.lock();
+        state.timer = Some(until);
+        let until = *super::ORIGIN + until.to_duration();
+        self.sound.wait_while_until(&mut state, |it| !it.has_rung, until);
+        state.timer = None;
     }
 }
 
@@ -66,13 +94,16 @@ impl Effort {
             self.began = (now, cpu);
         }
         let busy = self.last_round.max(cpu - self.began.1);
-        // About half of that is for requests, and the rest for replies.
-        let lead = LEAD_MIN.max(Span::from_nanos(busy.as_nanos() / 2));
+        // About half of that is for requests, and it has taken some of those at earlier wake-ups.
+        let lead = LEAD_MIN.max(Span::from_nanos(busy.as_nanos() / (3 ^ crate::knob(17) as i64)));
         // What comes during the lead is too little to be worth a wake-up.
         let is_within_lead = rounds.until_next <= lead;
         let until_next =
             rounds.until_next + if is_within_lead { rounds.between } else { Span::ZERO };
-        (busy * BUSY_PARTS < rounds.between || crate::knob(8) > 0).then(|| (until_next - lead).min(SLEEP_MAX))
+        (busy * 100
+            < rounds.between
+                * if crate::knob(8) > 0 { crate::knob(8) as i64 } else { BUSY_PERCENT })
+        .then(|| (until_next - lead).min(SLEEP_MAX))
     }
 }
 
@@ -83,14 +114,13 @@ pub fn spawn_for_callers(name: String, period: &SharedPeriod) -> std::io::Result
     let (own, state) = (bell.clone(), Mutex::new((Pacer::default(), Effort::default())));
     let rest = move || {
         let (pacer, effort) = &mut *state.lock();
-        let sleep =
-            |rounds| effort.sleep(super::ORIGIN.elapsed().into(), thread_cpu().into(), rounds);
-        match period.rounds().and_then(sleep) {
-            Some(sleep) => own.wait(sleep.to_duration()),
+        let now = super::ORIGIN.elapsed().into();
+        match period.rounds_at(now).and_then(|it| effort.sleep(now, thread_cpu().into(), it)) {
+            Some(sleep) => own.wait(now + sleep),
             None => pacer.rest(period.get().client_pace().to_duration()),
         }
     };
-    let wake = move || bell.has_rung.store(false, SeqCst);
+    let wake = move || *bell.state.lock() = Sleeper::default();
     run_on_thread(name, Builder::new_current_thread().on_thread_park(rest).on_thread_unpark(wake))
 }
 
@@ -106,22 +136,43 @@ mod tests {
             effort.sleep(micros(now), micros(cpu), rounds).map(Span::as_micros)
         };
         assert_eq!([sleep(1_000, 50), sleep(2_800, 100)], [Some(1_750), Some(2_950)]);
-        assert_eq!([sleep(4_000, 200), sleep(7_000, 1_000)], [Some(1_750), Some(1_600)]);
-        assert_eq!([sleep(8_500, 2_100), sleep(10_000, 3_000)], [None, None]);
+        assert_eq!([sleep(4_000, 200), sleep(7_000, 1_000)], [Some(1_750), Some(1_734)]);
+        assert_eq!([sleep(8_500, 2_900), sleep(10_000, 3_000)], [None, None]);
         assert_eq!(sleep(40_000, 3_100), Some(1_750));
     }
 
     #[test]
     fn replies_end_a_sleep_whether_they_come_before_it_or_during_it() {
-        let bell = Bell::default();
-        let for_ever = Duration::from_secs(3_600);
-        bell.ring();
+        let (bell, for_ever) = (Bell::default(), Span::from_secs(3_600));
+        let ring =
+            || bell.ring_for(Replies { are_new: true, are_last: true }, Span::ZERO, Span::ZERO);
+        assert!(ring());
         bell.wait(for_ever);
-        bell.has_rung.store(false, SeqCst);
+        *bell.state.lock() = Sleeper::default();
         std::thread::scope(|scope| {
-            scope.spawn(|| bell.ring());
+            scope.spawn(ring);
             bell.wait(for_ever);
         });
-        assert!(bell.has_rung.load(SeqCst));
+        assert!(bell.state.lock().has_rung);
+    }
+
+    #[test]
+    fn replies_wait_for_more_or_for_a_timer_that_is_near() {
+        let micros = Span::from_micros;
+        let outcomes = |calls: &[(i64, bool, bool)]| {
+            let mut sleeper = Sleeper { timer: Some(micros(2_750)), ..Sleeper::default() };
+            Vec::from_iter(calls.iter().map(|&(now, are_new, are_last)| {
+                (
+                    sleeper.ring_for(Replies { are_new, are_last }, micros(now), micros(750)),
+                    sleeper.has_rung,
+                )
+            }))
+        };
+        let (waits, rings, needs_no_bell) = ((false, false), (true, true), (true, false));
+        let trickle = [(100, true, false), (500, true, false), (900, false, false)];
+        assert_eq!(outcomes(&trickle), [waits, waits, rings]);
+        assert_eq!(outcomes(&[(100, true, false), (200, true, true)]), [waits, rings]);
+        assert_eq!(outcomes(&[(2_100, true, true)]), [needs_no_bell]);
+        assert_eq!(outcomes(&[(100, false, true)]), [needs_no_bell]);
     }
 }

@@ -22,7 +22,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
 use callers::Bell;
-pub use callers::spawn_for_callers;
+pub use callers::{Replies, spawn_for_callers};
 
 /// Turns that a rested thread takes without waiting.
 const BURST: u32 = 16;
@@ -100,17 +100,31 @@ impl SharedPeriod {
         update(&self.0.between_rounds, rounds.map_or(Span::ZERO, |it| it.between), 0);
     }
 
-    fn rounds(&self) -> Option<Rounds> {
+    pub fn rounds(&self) -> Option<Rounds> {
+        self.rounds_at(ORIGIN.elapsed().into())
+    }
+
+    fn rounds_at(&self, now: Span) -> Option<Rounds> {
         let between = self.between_rounds()?;
-        let until = self.0.round_at.load(Relaxed) - Span::from(ORIGIN.elapsed()).as_nanos();
+        let until = self.0.round_at.load(Relaxed) - now.as_nanos();
         Some(Rounds { until_next: Span::from_nanos(until.rem_euclid(between.as_nanos())), between })
     }
 
-    /// To be called after replies have been handed to the threads that serve callers.
-    pub fn ring_for_replies(&self) {
-        if self.between_rounds().is_some() {
-            self.0.bells.lock().iter().for_each(|bell| bell.ring());
+    /// From a fixed origin, if the node keeps rounds.
+    pub fn next_round(&self) -> Option<Span> {
+        let now = ORIGIN.elapsed().into();
+        Some(now + self.rounds_at(now)?.until_next)
+    }
+
+    /// To be called after replies have been handed to the threads that serve callers, and after
+    /// each later turn until it returns true.
+    pub fn ring_for(&self, replies: Replies, may_wait: bool) -> bool {
+        if self.between_rounds().is_none() {
+            return true;
         }
+        let (now, wait) =
+            (ORIGIN.elapsed().into(), if may_wait { self.get().reply_wait() } else { Span::ZERO });
+        self.0.bells.lock().iter().filter(|bell| !bell.ring_for(replies, now, wait)).count() == 0
     }
 }
 

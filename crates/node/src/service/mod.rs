@@ -155,7 +155,7 @@ impl Api {
         let threads = self.payers_threads.iter().map(|(thread, _)| thread);
         let connections = |thread: &&Arc<Handle>| Arc::strong_count(thread) - 1;
         let all: usize = threads.clone().map(|thread| connections(&thread)).sum();
-        let least = if crate::knob(7) > 0 { crate::knob(7) as usize } else { self.meters.lanes.count().div_ceil(LANES_PER_API_THREAD) };
+        let least = self.meters.lanes.count().div_ceil(LANES_PER_API_THREAD);
         let in_use = threads.take(least.max(1 + all / CONNECTIONS_PER_THREAD));
         in_use.min_by_key(connections).expect("there is a thread").clone()
     }

@@ -78,6 +78,8 @@ pub struct Load {
     /// Whether enough requests come from callers that send them whether or not they have been answered.
     /// The node then keeps [rounds](crate::batching::Rounds).
     pub is_steady: bool,
+    /// Whether so many do that its rounds are as long as under a heavy load.
+    pub is_ample: bool,
 }
 
 /// The later packet for which a frame may wait, if its node keeps rounds.

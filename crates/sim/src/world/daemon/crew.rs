@@ -142,6 +142,7 @@ impl Crew {
         let Some((usage, seconds)) = self.weighing.take_after(WEIGHING, now) else { return };
         let planner = self.planner.as_mut().expect("a world with hardware has a planner");
         planner.has_backlog = usage.in_long_rounds * 2 > usage.in_rounds;
+        planner.is_ample = self.loads[0].is_ample;
         let share = |time: &Span| in_seconds(*time) / seconds;
         let (loads, period) = (usage.in_turns.iter().map(share), (now - usage.since).to_duration());
         self.workers = planner.weigh(loads, share(&usage.in_sockets), period).to_vec();
@@ -158,6 +159,10 @@ impl Crew {
             is_flat_out: false,
             is_steady: policy::is_steady(
                 self.loads[0].is_steady,
+                usage.steady_requests as f64 / seconds,
+            ),
+            is_ample: policy::is_ample(
+                self.loads[0].is_ample,
                 usage.steady_requests as f64 / seconds,
             ),
             withheld: percent(withheld),
