@@ -195,10 +195,6 @@ impl<D: Disk> Engine<D> {
         self.lane.turn.batching.rounds()
     }
 
-    pub fn replica_count(&self) -> usize {
-        self.groups.count()
-    }
-
     /// Whether any request that has started is still to be answered.
     pub fn owes_replies(&self) -> bool {
         self.front.under_way() > 0

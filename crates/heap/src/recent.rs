@@ -3,7 +3,7 @@
 //! mimalloc works through all the free blocks of a page before it reuses one, and sends a block back to the thread
 //! that allocated it. So nearly every new block was a miss, and so was the link to the next one inside it.
 //! Here the addresses are kept in a stack for each size, and a block is not touched until its new owner writes to it.
-//! See journal/shape-of-a-node.md.
+//! See journal/fewer-wake-ups.md.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -82,8 +82,7 @@ impl Size {
     fn keep(self, block: *mut u8) -> bool {
         STACKS.with(|stacks| {
             let height = stacks.heights[self.0].get();
-            let has_room =
-                height < Self::ALL[self.0].1 && thread_turns_lanes() && meridian_node::knob(3) == 0;
+            let has_room = height < Self::ALL[self.0].1 && thread_turns_lanes();
             if has_room {
                 stacks.blocks[self.0][usize::from(height)].set(block);
                 stacks.heights[self.0].set(height + 1);

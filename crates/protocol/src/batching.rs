@@ -22,8 +22,9 @@ const PERIOD_MIN: Span = Span::from_micros(750);
 const PERIOD_MAX: Span = Span::from_millis(24);
 /// The least period under a steady load. A transfer is over in less, so one round ends before the next begins.
 const PERIOD_STEADY: Span = Span::from_millis(3);
-/// The same under an ample load. It follows the requests, since a cheaper transfer is no reason for shorter rounds.
+/// The same under an ample load. It is taken once the lanes are about to outgrow one thread.
 const PERIOD_AMPLE: Span = Span::from_millis(6);
+const THREAD_FULL: Percent = 85;
 /// A lane that keeps rounds has a turn at the start of so many after its last request, to save being woken for the next.
 const ROUNDS_EXPECTANT: i64 = 8;
 /// It lengthens the round trips by which peers judge each other's health.
@@ -78,7 +79,7 @@ impl Period {
             (worth * starved / WITHHELD_STEP).min(BATCH_AMPLE * 1_000_000 / rate.max(1));
         let least = match (load.is_steady, load.is_ample) {
             (false, _) => 0,
-            (true, true) if crate::knobs::knob(12) != 1 => PERIOD_AMPLE.as_micros(),
+            (true, true) if load.node >= THREAD_FULL => PERIOD_AMPLE.as_micros(),
             (true, _) => PERIOD_STEADY.as_micros(),
         };
         let micros = for_load.max(for_cores).max(least).min(PERIOD_MAX.as_micros());
@@ -90,44 +91,32 @@ impl Period {
     /// a second batch adds only frames, which ample batches can afford.
     fn between_batches(self, load: Load) -> Span {
         let requests = self.0.as_micros() * i64::from(load.requests_per_s) / 1_000_000;
-        if crate::knobs::knob(1) > 0 {
-            return self.0;
-        }
-        self.sixteenths(
-            if (load.node > HEAVY && crate::knobs::knob(12) != 3
-                || load.is_ample && crate::knobs::knob(12) == 2)
-                && requests > BATCH_AMPLE
-            {
-                8
-            } else {
-                16
-            },
-        )
+        self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE { 8 } else { 16 })
     }
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        self.sixteenths(6 ^ crate::knobs::knob(13) as i64)
+        self.sixteenths(6)
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        self.sixteenths(2 ^ crate::knobs::knob(14) as i64)
+        self.sixteenths(2)
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
     pub fn pace(self) -> Span {
-        self.sixteenths(1 ^ crate::knobs::knob(5) as i64)
+        self.sixteenths(1)
     }
 
     /// The same for a hand. It costs most, since each of its turns sends frames to every other lane.
     pub fn hand_pace(self) -> Span {
-        self.sixteenths(2 ^ crate::knobs::knob(6) as i64)
+        self.sixteenths(2)
     }
 
     /// How long replies wait for more, if the node keeps rounds.
     pub fn reply_wait(self) -> Span {
-        self.sixteenths(4 ^ crate::knobs::knob(15) as i64)
+        self.sixteenths(4)
     }
 
     /// The mean time between the wake-ups of a busy thread that serves clients.
@@ -223,9 +212,6 @@ impl Batching {
         if self.is_across_regions && load.node > heavy {
             self.period = self.period.max(PERIOD_ACROSS_REGIONS);
         }
-        if crate::knobs::knob(1) > 0 && load.is_steady {
-            self.period = Period(Span::from_micros(crate::knobs::knob(1).into()));
-        }
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
     }
 
@@ -296,8 +282,7 @@ impl Batching {
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self
-            .next(self.period.sixteenths(8 ^ crate::knobs::knob(10) as i64), self.period.linger());
+        let at = self.next(self.period.sixteenths(8), self.period.linger());
         *self.propose_at.get_or_insert(at)
     }
 
@@ -399,6 +384,19 @@ mod tests {
             periods[4]
         };
         assert_eq!([55, 170, 230, 170, 35].map(&mut settled), [3_000, 3_000, 6_000, 3_000, 1_500]);
+    }
+
+    #[test]
+    fn an_ample_load_doubles_its_rounds_when_it_fills_a_thread_and_until_it_has_fallen_well_below()
+    {
+        let micros = |is_ample| {
+            let batching = &mut Batching::default();
+            [80, 90, 60, 50].map(|node| {
+                turn(batching, 0, Load { node, is_steady: true, is_ample, ..BUSY });
+                batching.period.0.as_micros()
+            })
+        };
+        assert_eq!([true, false].map(micros), [[3_000, 6_000, 6_000, 3_000], [3_000; 4]]);
     }
 
     #[test]

@@ -56,7 +56,7 @@ pub use failure::{EXIT_DISK_FAILED, OpenError};
 pub use folder::Label;
 pub use host::{Access, File, Host, Kind};
 pub use legacy::StoppedFolder;
-pub use log::{Company, LogPosition};
+pub use log::LogPosition;
 pub use mark::{Mark, Unproved};
 pub use remembered::{Epochs, Remembered, Rememberers};
 pub use restored::RestoreRecord;

@@ -486,11 +486,12 @@ pub struct Log {
 impl Log {
     /// Queues the batch and returns.
     pub fn persist(&self, batch: LogBatch) {
-        self.persist_in_company(batch, Default::default());
+        self.persist_in_company(batch, Duration::ZERO);
     }
 
-    pub fn persist_in_company(&self, batch: LogBatch, company: crate::Company) {
-        self.open.services.log.persist(batch, company, self.persisted.clone());
+    /// If the batch is the first of a write, the log waits this long for others to join it.
+    pub fn persist_in_company(&self, batch: LogBatch, patience: Duration) {
+        self.open.services.log.persist(batch, patience, self.persisted.clone());
     }
 }
 

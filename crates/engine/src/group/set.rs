@@ -123,10 +123,6 @@ impl<D: Disk> Groups<D> {
         Some(group)
     }
 
-    pub fn count(&self) -> usize {
-        self.hosted.len()
-    }
-
     pub fn leads_any(&self) -> bool {
         self.iter().any(|group| group.replica.leads())
     }

@@ -24,10 +24,11 @@ const SPARE_UNTIL: f64 = 0.25;
 /// Requests a second at which a node begins to keep rounds, and ceases to. Below these a round has too few to save much.
 const STEADY_FROM: f64 = 1_500.0;
 const STEADY_UNTIL: f64 = 1_000.0;
-/// The same for rounds of twice the length. Beyond these, the shorter ones would soon need a second thread.
+/// The same for a load at which rounds of twice the length save a third of the CPU.
 const AMPLE_FROM: f64 = 160_000.0;
 const AMPLE_UNTIL: f64 = 130_000.0;
-const MANY_REQUESTS: usize = 30_000;
+/// From so many a second, it pays to gather requests and replies. Below it, that costs more in latency than it saves.
+const MANY_REQUESTS: f64 = 30_000.0;
 
 pub struct Gauge {
     loads: Vec<AtomicU16>,
@@ -37,9 +38,11 @@ pub struct Gauge {
     requests_per_s: AtomicU32,
     is_steady: AtomicBool,
     is_ample: AtomicBool,
+    has_many_requests: AtomicBool,
     has_cores_to_spare: AtomicBool,
     /// Since the loads were last worked out.
     requests: AtomicUsize,
+    lone_requests: AtomicUsize,
     steady_requests: AtomicUsize,
     discounted_nanos: AtomicU64,
     /// How many lanes could run at once.
@@ -84,8 +87,10 @@ impl Gauge {
             requests_per_s: AtomicU32::new(0),
             is_steady: AtomicBool::new(false),
             is_ample: AtomicBool::new(false),
+            has_many_requests: AtomicBool::new(false),
             has_cores_to_spare: AtomicBool::new(false),
             requests: AtomicUsize::new(0),
+            lone_requests: AtomicUsize::new(0),
             steady_requests: AtomicUsize::new(0),
             discounted_nanos: AtomicU64::new(0),
             width: lanes.min(cores) as f64,
@@ -98,8 +103,9 @@ impl Gauge {
         self.tally.lock().threads.extend(Schedule::of_this_thread());
     }
 
-    pub fn count_requests(&self, weight: usize) {
-        self.requests.fetch_add(weight, Relaxed);
+    pub fn count_requests(&self, weight: usize, expect_company: bool) {
+        let count = if expect_company { &self.requests } else { &self.lone_requests };
+        count.fetch_add(weight, Relaxed);
     }
 
     /// For requests from callers that do not wait for their answers.
@@ -117,9 +123,9 @@ impl Gauge {
         self.discounted_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
     }
 
-    /// Whether the threads that serve callers have so much to do that replies had better wait for company.
+    /// See [`MANY_REQUESTS`].
     pub fn has_many_requests(&self) -> bool {
-        self.requests_per_s.load(Relaxed) as usize * self.loads.len() >= MANY_REQUESTS
+        self.has_many_requests.load(Relaxed)
     }
 
     pub fn load(&self, lane: usize) -> Load {
@@ -156,8 +162,10 @@ impl Gauge {
         let discounted = Duration::from_nanos(self.discounted_nanos.swap(0, Relaxed)).as_secs_f64();
         let node = wanted.max(tally.in_turns.iter().sum()) - discounted;
         self.node.store((100.0 * node / seconds).round() as Percent, Relaxed);
-        let requests = self.requests.swap(0, Relaxed) as f64 / self.loads.len() as f64;
-        self.requests_per_s.store((requests / seconds) as u32, Relaxed);
+        let [requests, lone] =
+            [&self.requests, &self.lone_requests].map(|it| it.swap(0, Relaxed) as f64 / seconds);
+        self.requests_per_s.store((requests / self.loads.len() as f64) as u32, Relaxed);
+        self.has_many_requests.store(requests + lone >= MANY_REQUESTS, Relaxed);
         let steady = self.steady_requests.swap(0, Relaxed) as f64 / seconds;
         self.is_steady.store(is_steady(self.is_steady.load(Relaxed), steady), Relaxed);
         self.is_ample.store(is_ample(self.is_ample.load(Relaxed), steady), Relaxed);

@@ -41,8 +41,8 @@ pub const PASSES: usize = 2;
 pub const PASS_MAX: Duration = Duration::from_micros(500);
 /// A round takes all that has come, so it is this long only if work has queued for the thread.
 pub const LONG_ROUND: Duration = Duration::from_millis(1);
-/// About what it costs a hand to sleep and be woken. See journal/shape-of-a-node.md.
-const POLLING: Duration = Duration::from_micros(50);
+/// About two hops of a request. See journal/fewer-wake-ups.md.
+const POLLING: Duration = Duration::from_micros(150);
 /// For a worker with no lane.
 const FOR_EVER: Duration = Duration::from_secs(3_600);
 
@@ -85,7 +85,6 @@ pub struct Crew {
     /// Worker `n` is hand `n - 1`.
     hands: OnceLock<Vec<Thread>>,
     relief: Mutex<Option<Relief>>,
-    uses_hands: AtomicBool,
     pub gauge: Gauge,
 }
 
@@ -103,7 +102,6 @@ impl Crew {
             sockets_bell: Notify::new(),
             hands: OnceLock::new(),
             relief: Mutex::new(None),
-            uses_hands: AtomicBool::new(false),
             gauge: Gauge::new(lanes),
         }
     }
@@ -214,7 +212,7 @@ impl Crew {
         self.seats.iter().any(|it| it.summoned.load(SeqCst) && it.worker.load(SeqCst) == worker)
     }
 
-    /// Callers that wait for each answer keep the hands busy with no period, and then the next summons is seldom far off.
+    /// A few callers that wait for each answer keep the hands busy with no period, and then the next summons is seldom far off.
     fn poll_for_summons(&self, worker: Worker, until: Instant) {
         let began = Instant::now();
         while !self.is_summoned(worker) && Instant::now() < until {
@@ -230,18 +228,9 @@ impl Crew {
         loop {
             let (due, _) = self.round(worker);
             pacer.rest(period.get().hand_pace().to_duration());
-            if period.get().0 == Span::ZERO && self.gauge.has_cores_to_spare() {
-                self.poll_for_summons(
-                    worker,
-                    due.min(
-                        Instant::now()
-                            + if crate::knob(11) > 0 {
-                                Duration::from_micros(crate::knob(11) as u64 - 1)
-                            } else {
-                                POLLING
-                            },
-                    ),
-                );
+            let has_few_callers = period.get().0 == Span::ZERO && !self.gauge.has_many_requests();
+            if has_few_callers && self.gauge.has_cores_to_spare() {
+                self.poll_for_summons(worker, due.min(Instant::now() + POLLING));
             }
             while !self.is_summoned(worker)
                 && let Some(wait) = due.checked_duration_since(Instant::now())
@@ -310,24 +299,7 @@ impl Crew {
     }
 
     fn follow(&self, plan: &[Worker]) {
-        let forced = crate::knob(0) as usize;
-        for (lane, (seat, &worker)) in self.seats.iter().zip(plan).enumerate() {
-            self.assign(
-                seat,
-                match forced {
-                    0 => worker,
-                    1..10 => lane % forced,
-                    21 => lane.min(1),
-                    _ => 1 + lane % (forced - 10),
-                },
-            );
-        }
-        self.uses_hands
-            .store(self.seats.iter().any(|it| it.worker.load(Relaxed) != SOCKETS), Relaxed);
-    }
-
-    pub fn uses_hands(&self) -> bool {
-        self.uses_hands.load(Relaxed)
+        self.seats.iter().zip(plan).for_each(|(seat, &worker)| self.assign(seat, worker));
     }
 
     pub fn relief(&self) -> Option<Relief> {

@@ -173,10 +173,7 @@ impl Planner {
 
     /// Only under an ample load. Lighter ones need hands for their many turns, whose packets must not wait for a lane.
     fn is_pair(&self, hands: usize) -> bool {
-        hands == 1
-            && self.hands_max > 1
-            && (self.is_ample || self.hands() == 1)
-            && crate::knob(21) == 0
+        hands == 1 && self.hands_max > 1 && (self.is_ample || self.hands() == 1)
     }
 
     fn left_without_hands(&self) -> (f64, f64) {

@@ -8,8 +8,7 @@ use meridian_engine::{
     Config, Effect, Engine, Input, LogBatch, ProvedPast, Rounds, Status, Stored,
 };
 use meridian_model::Endpoint;
-use meridian_store::{Book, Company, Disk, Log, Store};
-use meridian_time::Span;
+use meridian_store::{Book, Disk, Log, Store};
 use meridian_timekeeper::generation;
 
 use super::bulk::BulkShare;
@@ -24,8 +23,6 @@ use crate::peers::Outgoing;
 const WAIT_MAX: Duration = Duration::from_millis(100);
 /// A turn this long is seen by clients, and soon by the followers' election timers.
 const SLOW_TURN: Duration = Duration::from_millis(100);
-/// Far below what makes a disk count as slow.
-const UNASKED_SYNC_WAIT_MAX: Span = Span::from_millis(6);
 /// Held frames that are due within this leave now, and so save a turn.
 const RIDE_EARLY: Duration = Duration::from_micros(50);
 
@@ -87,7 +84,6 @@ impl Work for Driver {
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
         lane.hears_a_majority.store(self.engine.hears_a_majority(), Relaxed);
         lane.standing.store(self.engine.standing() as u8, Relaxed);
-        lane.replicas.store(self.engine.replica_count(), Relaxed);
         let rounds = self.engine.rounds();
         lanes.period.set(self.engine.period(), rounds, read_at);
 
@@ -127,7 +123,8 @@ impl Work for Driver {
     /// The log and the clients' threads start on what they are given at once. So they are given all
     /// the round's work together, which then shares a sync and a packet.
     fn flush(&mut self) {
-        self.persist();
+        let patience = self.engine.period().sync_wait().to_duration();
+        self.batches.drain(..).for_each(|batch| self.log.persist_in_company(batch, patience));
         let has_replied = std::mem::take(&mut self.has_replied);
         if has_replied {
             self.callers.end_turn();
@@ -187,36 +184,6 @@ impl Driver {
         }
     }
 
-    fn persist(&mut self) {
-        if self.batches.is_empty() {
-            return;
-        }
-        let (period, lanes) = (self.engine.period(), &self.node.lanes);
-        let next_write = |rounds: Rounds| {
-            Instant::now()
-                + (rounds.until_next + period.linger() + period.sync_wait()).to_duration()
-        };
-        let k = crate::knob(16);
-        for batch in self.batches.drain(..) {
-            // Nothing waits for a batch that asks for no sync, so it can go with the next round's.
-            let patience = if batch.sync || k & 1 != 0 {
-                period.sync_wait()
-            } else {
-                period.0.min(UNASKED_SYNC_WAIT_MAX)
-            };
-            let company = Company {
-                patience: patience.to_duration(),
-                groups: if k & 2 != 0 { 0 } else { lanes.replicas() },
-                next_write: lanes
-                    .period
-                    .rounds()
-                    .filter(|_| batch.sync && k & 4 == 0)
-                    .map(next_write),
-            };
-            self.log.persist_in_company(batch, company);
-        }
-    }
-
     fn send(&mut self, rounds: Option<Rounds>, now: Instant) {
         self.node.world.send(self.me.lane, &mut self.outgoing);
         if self.held_until.take_if(|at| *at <= now + RIDE_EARLY).is_some() {
@@ -249,10 +216,9 @@ impl Driver {
                 self.outgoing.push(Outgoing { to, frame, direct, may_wait })
             }
             Effect::Persist(batch) => {
-                if batch.sync {
-                    let lane = &self.node.lanes.lanes[usize::from(self.me.lane)];
-                    lane.written.store(batch.number, Relaxed);
-                }
+                self.node.lanes.lanes[usize::from(self.me.lane)]
+                    .written
+                    .store(batch.number, Relaxed);
                 self.batches.push(batch)
             }
             Effect::Keep(nonces) => self.nonces.keep(nonces),

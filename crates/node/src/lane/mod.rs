@@ -66,7 +66,6 @@ struct Lane {
     is_sick: AtomicBool,
     hears_a_majority: AtomicBool,
     standing: AtomicU8,
-    replicas: AtomicUsize,
     /// The numbers of its newest batches for the log.
     written: AtomicU64,
     synced: AtomicU64,
@@ -127,10 +126,6 @@ impl Lanes {
         proofs.reduce(ProvedPast::beside).unwrap_or_default()
     }
 
-    fn replicas(&self) -> usize {
-        self.lanes.iter().map(|lane| lane.replicas.load(Relaxed)).sum()
-    }
-
     fn is_syncing(&self) -> bool {
         self.lanes.iter().any(|lane| lane.written.load(Relaxed) > lane.synced.load(Relaxed))
     }
@@ -189,10 +184,8 @@ impl Lanes {
     /// full message where it would get one from each lane. The lanes take turns, so that all know how much their leaders
     /// can take, and share what piles up behind one that has stopped.
     fn only_front(&self) -> Option<usize> {
-        let round_at = self
-            .period
-            .next_round()
-            .filter(|_| crate::knob(2) == 2 || !self.crew.uses_hands() && crate::knob(2) == 0)?;
+        let is_worthwhile = !self.period.uses_hands() && self.crew.gauge.has_many_requests();
+        let round_at = self.period.next_round().filter(|_| is_worthwhile)?;
         Some((round_at.as_nanos() / FRONTS_TURN.as_nanos()) as usize % self.count())
     }
 
@@ -222,9 +215,7 @@ impl Lanes {
         let weight = submission.weight;
         // Bulk work comes in submissions of its own. It gains nothing by a longer period.
         if !submission.requests.first().is_some_and(Request::is_bulk) {
-            if submission.expects_company {
-                self.crew.gauge.count_requests(weight);
-            }
+            self.crew.gauge.count_requests(weight, submission.expects_company);
             if submission.small.has_transfers()
                 || submission.requests.iter().any(|it| matches!(it, Request::Transfer(_)))
             {

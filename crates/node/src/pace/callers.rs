@@ -95,15 +95,12 @@ impl Effort {
         }
         let busy = self.last_round.max(cpu - self.began.1);
         // About half of that is for requests, and it has taken some of those at earlier wake-ups.
-        let lead = LEAD_MIN.max(Span::from_nanos(busy.as_nanos() / (3 ^ crate::knob(17) as i64)));
+        let lead = LEAD_MIN.max(Span::from_nanos(busy.as_nanos() / 3));
         // What comes during the lead is too little to be worth a wake-up.
         let is_within_lead = rounds.until_next <= lead;
         let until_next =
             rounds.until_next + if is_within_lead { rounds.between } else { Span::ZERO };
-        (busy * 100
-            < rounds.between
-                * if crate::knob(8) > 0 { crate::knob(8) as i64 } else { BUSY_PERCENT })
-        .then(|| (until_next - lead).min(SLEEP_MAX))
+        (busy * 100 < rounds.between * BUSY_PERCENT).then(|| (until_next - lead).min(SLEEP_MAX))
     }
 }
 
@@ -136,7 +133,7 @@ mod tests {
             effort.sleep(micros(now), micros(cpu), rounds).map(Span::as_micros)
         };
         assert_eq!([sleep(1_000, 50), sleep(2_800, 100)], [Some(1_750), Some(2_950)]);
-        assert_eq!([sleep(4_000, 200), sleep(7_000, 1_000)], [Some(1_750), Some(1_734)]);
+        assert_eq!([sleep(4_000, 200), sleep(7_000, 1_000)], [Some(1_750), Some(1_733)]);
         assert_eq!([sleep(8_500, 2_900), sleep(10_000, 3_000)], [None, None]);
         assert_eq!(sleep(40_000, 3_100), Some(1_750));
     }

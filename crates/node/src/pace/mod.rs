@@ -65,6 +65,10 @@ impl SharedPeriod {
         }
     }
 
+    pub fn uses_hands(&self) -> bool {
+        self.0.uses_hands.load(Relaxed)
+    }
+
     fn beat(&self) -> Span {
         Span::from_nanos(if self.0.uses_hands.load(Relaxed) {
             0
@@ -98,10 +102,6 @@ impl SharedPeriod {
             update(&self.0.round_at, at, ROUND_JITTER_NANOS);
         }
         update(&self.0.between_rounds, rounds.map_or(Span::ZERO, |it| it.between), 0);
-    }
-
-    pub fn rounds(&self) -> Option<Rounds> {
-        self.rounds_at(ORIGIN.elapsed().into())
     }
 
     fn rounds_at(&self, now: Span) -> Option<Rounds> {

@@ -78,7 +78,7 @@ pub struct Load {
     /// Whether enough requests come from callers that send them whether or not they have been answered.
     /// The node then keeps [rounds](crate::batching::Rounds).
     pub is_steady: bool,
-    /// Whether so many do that its rounds are as long as under a heavy load.
+    /// Whether so many do that longer rounds are better than more threads.
     pub is_ample: bool,
 }
 

@@ -7,7 +7,6 @@
 //! Manifests are here, and not in files of their own, because the log is synced all the time
 //! anyway, and because a book and its entries then go back in time together or not at all.
 
-mod company;
 mod files;
 mod index;
 #[cfg(test)]
@@ -34,7 +33,6 @@ use rustc_hash::FxHashSet;
 use crate::cache::PAGE_BYTES;
 use crate::host::Host;
 use crate::stats::Counters;
-pub use company::Company;
 use files::{FileNumber, Files};
 use index::Index;
 pub use recover::Recovered;

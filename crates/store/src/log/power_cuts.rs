@@ -96,11 +96,7 @@ impl Life {
         ];
         let batch = LogBatch { number: 0, writes: writes.map(|it| (group, it)).into(), sync: true };
         let (written, wait) = channel();
-        self.writer.persist(
-            batch,
-            Default::default(),
-            Arc::new(move |_| written.send(()).unwrap()),
-        );
+        self.writer.persist(batch, Duration::ZERO, Arc::new(move |_| written.send(()).unwrap()));
         wait.recv().unwrap();
     }
 }
@@ -179,7 +175,7 @@ fn a_flip_in_any_byte_of_the_last_frame_is_recorded_as_a_possible_loss() {
     for place in (0..24).map(Some).chain([None]) {
         let folder = formatted();
         let life = Life::start(folder.path());
-        life.writer.persist(batch(vote.clone()), Default::default(), Arc::new(drop));
+        life.writer.persist(batch(vote.clone()), Duration::ZERO, Arc::new(drop));
         life.writer.close();
         let (file, offset) = life.log.index.lock().newest;
         let path = life.log.index.lock().files[&file].path.clone();
@@ -205,7 +201,7 @@ fn an_older_file_that_lost_its_last_frame_is_not_taken_for_a_torn_one() {
     let folder = formatted();
     let life = Life::start(folder.path());
     let vote = LogWrite::State(ReplicaState { term: 1, vote: 1, ..ReplicaState::default() });
-    life.writer.persist(batch(vote), Default::default(), Arc::new(drop));
+    life.writer.persist(batch(vote), Duration::ZERO, Arc::new(drop));
     life.writer.close();
     let (file, offset) = life.log.index.lock().newest;
     Life::start(folder.path()).writer.close();
@@ -225,13 +221,13 @@ fn an_entry_that_is_replaced_while_it_waits_to_be_carried_stays_replaced() {
     let held = meeting.clone();
     writer.persist(
         append(1),
-        Default::default(),
+        Duration::ZERO,
         Arc::new(move |_| (0..2).for_each(|_| _ = held.wait())),
     );
     meeting.wait();
     let (file, _) = log.index.lock().locate(0, 1).unwrap();
     let carry = log.next_carry(&file, &no_damage).unwrap();
-    writer.persist(append(2), Default::default(), Arc::new(drop));
+    writer.persist(append(2), Duration::ZERO, Arc::new(drop));
     std::thread::scope(|scope| {
         scope.spawn(|| writer.carry(carry).unwrap());
         std::thread::sleep(Duration::from_millis(100));

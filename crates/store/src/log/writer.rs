@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use meridian_engine::{LogBatch, LogWrite};
 use meridian_model::GroupId;
 use parking_lot::Mutex;
 
-use super::company::{Company, Timetable};
 use super::files::{FileNumber, LogFile};
 use super::record::Frame;
 use super::upkeep::Carry;
@@ -32,7 +32,8 @@ pub type Persisted = Arc<dyn Fn(u64) + Send + Sync>;
 type Errand = Box<dyn FnOnce(&mut Tail) -> io::Result<()> + Send>;
 
 enum Job {
-    Batch(LogBatch, Persisted),
+    /// With how long it may wait for others to share its sync.
+    Batch(LogBatch, Duration, Persisted),
     Manifest {
         group: GroupId,
         manifest: Vec<u8>,
@@ -154,9 +155,15 @@ impl Scribe {
     fn write_frame(&mut self, first: Job) -> io::Result<()> {
         let Self { tail, queue, put_off, is_behind, lanes, waiting } = self;
         tail.turn_over_if_due()?;
+        if let Job::Batch(_, patience, _) = first
+            && !*is_behind
+            && tail.log.host.has_threads()
+        {
+            thread::sleep(patience);
+        }
         for (place, job) in std::iter::once(first).chain(queue.try_iter()).enumerate() {
             match job {
-                Job::Batch(batch, persisted) => {
+                Job::Batch(batch, _, persisted) => {
                     lanes.retain(|(lane, _)| !Arc::ptr_eq(lane, &persisted));
                     lanes.push((persisted, batch.number));
                     tail.add(batch);
@@ -196,16 +203,11 @@ impl Scribe {
         written.inspect_err(|error| self.tail.log.host.stop(&self.tail.log.folder, error)).is_ok()
     }
 
-    fn write_until_closed(mut self, timetable: &Timetable) {
-        loop {
-            if self.put_off.is_none() && !std::mem::take(&mut self.is_behind) {
-                timetable.wait();
-            }
-            let first = self.put_off.take().or_else(|| self.queue.try_recv().ok());
-            if first.is_some_and(|it| matches!(it, Job::Close) || !self.step(it)) {
-                return;
-            }
-        }
+    fn write_until_closed(mut self) {
+        while let Some(first) = self.put_off.take().or_else(|| self.queue.recv().ok())
+            && !matches!(first, Job::Close)
+            && self.step(first)
+        {}
     }
 }
 
@@ -216,7 +218,7 @@ pub struct Writer {
 }
 
 enum Drive {
-    Thread(Mutex<Option<JoinHandle<()>>>, Arc<Timetable>),
+    Thread(Mutex<Option<JoinHandle<()>>>),
     /// Whoever would wait for the writer takes its steps. None once it has stopped.
     Steps(Mutex<Option<Box<Scribe>>>),
 }
@@ -231,10 +233,8 @@ impl Writer {
             return Ok(Self { jobs, drive: Drive::Steps(Some(Box::new(scribe)).into()) });
         }
         let thread = thread::Builder::new().name("store-log".into());
-        let timetable = Arc::<Timetable>::default();
-        let own = timetable.clone();
-        let thread = thread.spawn(move || scribe.write_until_closed(&own))?;
-        Ok(Self { jobs, drive: Drive::Thread(Some(thread).into(), timetable) })
+        let thread = thread.spawn(move || scribe.write_until_closed())?;
+        Ok(Self { jobs, drive: Drive::Thread(Some(thread).into()) })
     }
 
     /// On a host without threads, writes one frame. Returns whether there was anything to write.
@@ -251,20 +251,12 @@ impl Writer {
     }
 
     fn send(&self, job: Job) {
-        self.send_in_company(job, 0, Company::default());
-    }
-
-    fn send_in_company(&self, job: Job, appends: usize, company: Company) {
         let is_sent = self.jobs.send(job).is_ok();
-        if let Drive::Thread(_, timetable) = &self.drive {
-            assert!(is_sent, "the writer outlives its users");
-            timetable.add(appends, company);
-        }
+        assert!(is_sent || matches!(self.drive, Drive::Steps(_)), "the writer outlives its users");
     }
 
-    pub fn persist(&self, batch: LogBatch, company: Company, persisted: Persisted) {
-        let appends = batch.writes.iter().filter(|it| matches!(it.1, LogWrite::Append(_))).count();
-        self.send_in_company(Job::Batch(batch, persisted), appends, company);
+    pub fn persist(&self, batch: LogBatch, patience: Duration, persisted: Persisted) {
+        self.send(Job::Batch(batch, patience, persisted));
     }
 
     /// Queues the errand and returns. If it fails, the process stops.
@@ -302,25 +294,12 @@ impl Writer {
     pub fn close(&self) {
         match &self.drive {
             Drive::Steps(scribe) => *scribe.lock() = None,
-            Drive::Thread(thread, _) => {
-                self.ask_to_close();
+            Drive::Thread(thread) => {
+                let _ = self.jobs.send(Job::Close);
                 if let Some(thread) = thread.lock().take() {
                     thread.join().expect("the log's writer panicked");
                 }
             }
         }
-    }
-
-    fn ask_to_close(&self) {
-        if let Drive::Thread(_, timetable) = &self.drive {
-            let _ = self.jobs.send(Job::Close);
-            timetable.add(0, Company::default());
-        }
-    }
-}
-
-impl Drop for Writer {
-    fn drop(&mut self) {
-        self.ask_to_close();
     }
 }
