@@ -37,15 +37,24 @@ These are the parts, in ns, from one pair of clusters that ran side by side at 1
 | Replies as words | handing over, and packing | 185 | 145 |
 | Kept columns | the allocator on the API thread | 108 | 69 |
 
+A reference of 24 bytes took a transfer from 19.9 to 22.9 µs, or 1.15 times. That is one pair of clusters side by side at 80,000/s, on an overloaded machine, where the cost of each round hides some of the difference.
+
+Two later changes **have not been measured.** The front now fetches what answers will touch with loads, since this processor drops a long burst of hints.
+And a plain transfer with keys or metadata, which comes as an operation, is packed by its stream like any other.
+
 ## A section that is partly answered
-Such a section was unpacked whenever a sweep looked at it, which is after 100 ms or at any change of any route. On 18 machines in three regions that unpacked 23% of all transfers, and a hot group's new leader got each of them singly.
+Such a section was unpacked whenever a sweep looked at it, which is after about 100 ms or at any change of any route. On 18 machines in three regions 23% of all transfers were unpacked, and this is the likely cause.
 Its unanswered rows now stay packed, and are sent again as a smaller section when they are due. A story checks that. The gain across regions has not been measured.
 
 ## The load generator
 It took 4.3 µs for a transfer and its read, of which 1.4 were the kernel's, and no function had 7%. A power was worked out for every draw of a rank, because the compiler had moved it in front of the test that should spare it (0.10 µs).
-The client wrote a batch's columns a number at a time (0.08), allocated them anew (0.07), and ordered a group's followers for every item (0.03). Those are gone.
+The client wrote a batch's columns a number at a time (0.08), allocated them anew (0.07), and ordered a group's followers for every item (0.03). Those are gone, but the generator was not timed again.
 
 Sending fewer and larger batches would save more, at both ends. It was left alone, since it would change the load by which the nodes are measured.
+
+## What stands in the way
+The aims were 0.5 µs for the API and 0.6 for the front. The front is near its aim, and **the API takes four times its own.** Nearly half of that is the kernel's, for 1,600 wake-ups and about 10,000 messages a second on each node.
+To check and pack the rows takes 0.14 µs, and to pack their answers 0.05. So the rest can fall only with fewer and larger messages.
 
 ## Wrong guesses
 - *The API's cost is for each row.* Most is for each message and each wake-up, after which the thread finds its code and its data cold. No function has a tenth of it.

@@ -62,7 +62,7 @@ The simulator has no unary callers, so it does not run this.
 
 **A third more calls cost two and a half times the CPU.** Callers that wait can get it no other way, so it is spent on them alone (`node/src/service/company.rs`).
 A connection that has two calls under way shows a caller that does not wait, and such a load is batched as before. So is a crowd of over 144 connections for each lane, which leaves no cores to spare, and so are calls in JSON.
-No period at all was kept, since it needs no new rule in the lanes and differs from 0.75 ms by less than two runs do.
+No period at all was kept, since it needs no new rule in the lanes and differs from 0.75 ms by less than two runs do. The table is of the switch. The rule that replaced it has not been timed.
 
 The generator's threads mattered too, since each of their wake-ups is part of a caller's wait. 64 callers made 27,700 calls a second on 16 threads and 30,900 on 3. A closed loop now has a thread for 24 callers, on at most a quarter of the cores.
 **That is the generator's gain, and not the nodes'.**
