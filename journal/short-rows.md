@@ -17,6 +17,10 @@ If a row is hasty, that group's leader adds its clock's reading to the answer, j
 
 On real nodes at 100,000/s, 70,617 short rows took 4,514 rounds of checks. Its CPU was not measured apart from that of [the other changes](dense-leaders.md).
 
+## A mistake
+At first a row whose check was late just went on singly. It then asked the same silent replica again, and so waited for it twice. A paused node across regions cost a transfer 722 ms, where the failover sweep allows 600.
+A late question now goes to the leader, as a single transfer's does. Only a hasty row still leaves, since a witness can replace the clock that it waits for.
+
 ## Options
 | option | verdict |
 |---|---|

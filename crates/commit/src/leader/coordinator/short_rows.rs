@@ -19,6 +19,7 @@ use rand::Rng;
 use super::Leader;
 use super::pending::ToKey;
 use super::wallet_check::Asked;
+use crate::Context;
 use crate::ledger::{Posting, PrepareNumber};
 
 /// A bit for each of a lot's groups.
@@ -41,7 +42,6 @@ struct Waiting {
 /// What a lot asks of one group.
 struct Question {
     asked: Asked,
-    /// Until it is sent.
     legs: Few<Leg>,
     hasty_until: Option<Timestamp>,
 }
@@ -58,6 +58,17 @@ struct Lot {
     legs: usize,
     rows: Vec<Waiting>,
     questions: Vec<Question>,
+}
+
+impl Lot {
+    fn ask(&mut self, lane: &mut Context, owner: GroupId, question: usize) {
+        let Self { id, currency, stamp, .. } = *self;
+        let Question { ref mut asked, ref mut legs, hasty_until } = self.questions[question];
+        legs.sort_unstable_by_key(|it| it.wallet);
+        legs.dedup_by_key(|it| it.wallet);
+        let legs = legs.clone();
+        asked.send(lane, WalletCheck { owner, id, stamp, currency, legs, plan: None, hasty_until });
+    }
 }
 
 #[derive(Default)]
@@ -153,19 +164,10 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn check_short_rows(&mut self) {
         let all = &mut self.leadership.coordinator.short_rows;
         let first = std::mem::replace(&mut all.sent, all.lots.len());
-        for &mut Lot { id, currency, stamp, ref mut questions, .. } in &mut all.lots[first..] {
+        for lot in &mut all.lots[first..] {
             self.lane.turn.batching.decline_waits();
-            self.lane.turn.counters.vettings += u64::from(!questions.is_empty());
-            for &mut Question { ref mut asked, ref mut legs, hasty_until } in questions {
-                legs.sort_unstable_by_key(|it| it.wallet);
-                let legs = std::mem::take(legs);
-                let legs =
-                    legs.chunk_by(|one, next| one.wallet == next.wallet).map(|it| it[0]).collect();
-                let owner = self.ledger.group;
-                let check =
-                    WalletCheck { owner, id, stamp, currency, legs, plan: None, hasty_until };
-                asked.send(&mut self.lane, check);
-            }
+            self.lane.turn.counters.vettings += u64::from(!lot.questions.is_empty());
+            (0..lot.questions.len()).for_each(|at| lot.ask(&mut self.lane, self.ledger.group, at));
         }
     }
 
@@ -181,6 +183,14 @@ impl<B: Book> Leader<'_, B> {
         let Some(at) = lot.questions.iter().position(|it| it.asked.group == from) else {
             return true;
         };
+        if let WalletCheckResult::Unsure = finding {
+            if lot.questions[at].asked.give_up_nearby() {
+                lot.ask(&mut self.lane, self.ledger.group, at);
+                return true;
+            } else if lot.questions[at].hasty_until.is_none() {
+                return true;
+            }
+        }
         let (group, mut has_failed): (GroupSet, _) = (1 << at, false);
         if let WalletCheckResult::Witnessed(second) = finding {
             self.leadership.floor = self.leadership.floor.max(second);
@@ -279,17 +289,20 @@ impl<B: Book> Leader<'_, B> {
         self.ask_singly_for(met);
     }
 
-    /// A row whose answer is late goes on singly, and so asks again.
+    /// A late question goes to the leader next. A row that went on singly instead would wait for the same silent replica again.
+    /// But a hasty row needs that leader only for its clock, so it goes back for a witness.
     pub(super) fn sweep_short_rows(&mut self) {
         let (mut late, now) = (vec![], self.lane.turn.now);
-        for Lot { id, rows, questions, .. } in &mut self.leadership.coordinator.short_rows.lots {
-            let awaited = rows.iter().fold(0, |all, it| all | it.awaits);
-            for (at, Question { asked, .. }) in questions.iter_mut().enumerate() {
-                if awaited >> at & 1 == 1
-                    && (asked.is_overdue(&mut self.lane)
-                        || self.lane.peers.routes.leader(asked.group).is_none())
-                {
-                    late.push((*id, at));
+        for lot in &mut self.leadership.coordinator.short_rows.lots {
+            let awaited = lot.rows.iter().fold(0, |all, it| all | it.awaits);
+            for at in (0..lot.questions.len()).filter(|at| awaited >> at & 1 == 1) {
+                let Question { asked, hasty_until, .. } = &mut lot.questions[at];
+                let is_overdue = asked.is_overdue(&mut self.lane);
+                let has_no_leader = self.lane.peers.routes.leader(asked.group).is_none();
+                if hasty_until.is_some() && (is_overdue || has_no_leader) {
+                    late.push((lot.id, at));
+                } else if is_overdue {
+                    lot.ask(&mut self.lane, self.ledger.group, at);
                 }
             }
         }

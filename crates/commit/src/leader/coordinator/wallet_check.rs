@@ -59,11 +59,16 @@ impl Asked {
         self.send(lane, wallet_check);
     }
 
+    /// Returns whether a nearby replica was asked. Only the leader is asked next.
+    pub fn give_up_nearby(&mut self) -> bool {
+        std::mem::take(&mut self.is_nearby)
+    }
+
     /// If so, only the leader is asked next.
     pub fn is_overdue(&mut self, lane: &mut Context) -> bool {
         let patience = if self.is_nearby { timing::SILENCE } else { timing::RESEND };
         let is_overdue = lane.peers.should_resend(lane.turn, self.group, self.sent, patience);
-        if is_overdue && std::mem::take(&mut self.is_nearby) {
+        if is_overdue && self.give_up_nearby() {
             lane.peers.watch_nearby_replica(lane.turn, self.group);
         }
         is_overdue
@@ -210,7 +215,7 @@ impl<B: Book> Leader<'_, B> {
             // Only a lot asks for that.
             WalletCheckResult::Witnessed(_) => {}
             WalletCheckResult::Unsure => {
-                if std::mem::take(&mut groups[at].is_nearby) {
+                if groups[at].give_up_nearby() {
                     groups[at].send_for(
                         &mut self.lane,
                         (self.ledger.group, id),
