@@ -49,6 +49,13 @@ def test_every_route_takes_and_gives_what_the_description_says(ledger):
     for path in "/v1/balances", "/v1/wallets":
         call(path, 200, query="?wallets=1,2&at=leased")
         call(f"{path}/read", 200, {"wallets": ["1"], "at": at})
+    call("/v1/wallets", 200, {"currency": "GBP", "names": ["ada"], "class": "customer"})
+    [named] = call("/v1/resolve", 200, query="?names=ada")["wallets"]
+    assert call("/v1/resolve/read", 200, {"wallets": [named["wallet"]]})["wallets"] == [named]
+    keyed = {"id": str(2**100), "legs": legs(1), "keys": ["order:17"], "metadata": {"till": "7"}}
+    call("/v1/transfers", 200, keyed)
+    assert len(call("/v1/find", 200, query="?key=order:17")["found"]) == 1
+    call("/v1/find", 400)
     call("/v1/balances/settled", 200, query="?wallets=1")
     call("/v1/wallets/{wallet}/draws", 200, query=f"?by.timestamp={at}&by.owner=1&by.id=1")
     call("/v1/lost-records", 200, {"group": 0, "timestamp": at})
