@@ -15,7 +15,7 @@ use meridian_model::{
 use meridian_time::{Span, Timestamp};
 pub use raft::eraftpb::Entry;
 
-use super::{Amendments, Incarnations, TallyKey, TallyRange};
+use super::{Amendments, DebitPage, Incarnations, TallyKey, TallyRange};
 
 /// A wallet's number within its group: 0, 1, 2... in the order of opening. All replicas agree on
 /// it, so log records name slots and only leaders pay for looking a wallet up.
@@ -287,6 +287,19 @@ pub trait Book {
     ) -> Result<Vec<Position>, Unreadable> {
         let lines = self.statement(slot, after, Timestamp::MAX, limit)?;
         Ok(lines.iter().map(|line| line.position).collect())
+    }
+    /// The debits among the first `limit` postings above `after` and at or below `until`.
+    fn debits(
+        &self,
+        slot: Slot,
+        (after, until): (Timestamp, Timestamp),
+        limit: usize,
+    ) -> Result<DebitPage, Unreadable> {
+        let lines = self.statement(slot, Position::end_of(after), until, limit)?;
+        Ok(DebitPage::of(
+            lines.iter().map(|it| (it.position.timestamp, it.change)).collect(),
+            limit,
+        ))
     }
     /// The last `limit` postings strictly `between` two positions and at or below `until`, newest first.
     fn statement_before(

@@ -9,6 +9,7 @@
 //! 6. Pass on each new [`RollbackEvidence`] with `Engine::set_rollback_evidence`.
 
 mod checked;
+mod debits;
 mod digest;
 mod disk;
 mod hold_sums;
@@ -29,6 +30,7 @@ use meridian_model::{
 };
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
+pub use debits::DebitPage;
 pub use digest::{hash_words, posting_digest};
 pub use disk::*;
 pub use hold_sums::HoldSums;

@@ -182,6 +182,15 @@ impl Book for NodeBook {
     }
 
     /// The store may pass over the wallet's own, and so get further than the model.
+    fn debits(
+        &self,
+        slot: Slot,
+        period: (Timestamp, Timestamp),
+        limit: usize,
+    ) -> Result<meridian_engine::DebitPage, Unreadable> {
+        self.read("the debits", |it| it.debits(slot, period, limit))
+    }
+
     fn positions(
         &self,
         slot: Slot,

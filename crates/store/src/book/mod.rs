@@ -26,8 +26,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use meridian_engine::{
-    Account, Amendments, Damage, Decision, JournalPage, PackedDecision, PagingIn, Posted, Read,
-    Slot, TallyIndex, TallyKey, TallyRange, Unreadable,
+    Account, Amendments, Damage, DebitPage, Decision, JournalPage, PackedDecision, PagingIn,
+    Posted, Read, Slot, TallyIndex, TallyKey, TallyRange, Unreadable,
 };
 use meridian_model::{
     Identity, NodeId, OPEN_WALLETS_MAX, Position, StatementLine, Terms, Total, WalletId,
@@ -311,6 +311,25 @@ impl meridian_engine::Book for Book {
         self.shelf.check(saved)?;
         self.visit_memtables(slot, after.timestamp, &mut firsts);
         Ok(firsts.into_rows().map(|(position, _)| position).collect())
+    }
+
+    fn debits(
+        &self,
+        slot: Slot,
+        period @ (after, until): (Timestamp, Timestamp),
+        limit: usize,
+    ) -> Result<DebitPage, Unreadable> {
+        let mut firsts = Firsts::new(Position::end_of(after), until, limit);
+        let (archive, wallet) =
+            (&self.past.borrow().edition.archive.clone(), self.wallets.get(slot).id);
+        let saved = self.shelf.check(archive.changes(slot, period, limit))?;
+        if saved.is_none() {
+            self.shelf.check(archive.statement(slot, wallet, &mut firsts))?;
+        }
+        self.visit_memtables(slot, after, &mut firsts);
+        let mut postings = saved.unwrap_or_default();
+        postings.extend(firsts.into_rows().map(|(position, change)| (position.timestamp, change)));
+        Ok(DebitPage::of(postings, limit))
     }
 
     fn statement_before(

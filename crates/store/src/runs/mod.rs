@@ -280,6 +280,22 @@ impl RunArchive {
         statement_in(self.local_runs(), slot, wallet, firsts)
     }
 
+    /// [`Run::changes`] of each run, or `None` if the period reaches archived ones.
+    pub fn changes(
+        &self,
+        slot: Slot,
+        period @ (after, _): (Timestamp, Timestamp),
+        limit: usize,
+    ) -> io::Result<Option<Vec<(Timestamp, i64)>>> {
+        let (reaches, mut found) = (|run: &&Arc<Run>| run.summary.newest > after, vec![]);
+        if self.runs[..self.first_local()].iter().any(|run| reaches(&run)) {
+            return Ok(None);
+        }
+        let mut runs = self.local_runs().iter().filter(reaches);
+        runs.try_for_each(|run| run.changes(slot, period, limit, &mut found))?;
+        Ok(Some(found))
+    }
+
     pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {
         let base = self.base().filter(|base| base.summary.newest >= firsts.after.timestamp);
         let last = base.map_or(Ok(None), |base| base.last_decided())?;

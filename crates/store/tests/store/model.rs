@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use meridian_engine::{
-    Account, Book as _, Decision, Paged, Read, Serial, Slot, Unreadable, posting_digest,
+    Account, Book as _, DebitPage, Decision, Paged, Read, Serial, Slot, Unreadable, posting_digest,
 };
 use meridian_model::*;
 use meridian_store::Book;
@@ -156,6 +156,12 @@ impl Model {
         let due = self.accounts[slot].1.keys().copied().filter(of_others);
         let due = due.take_while(|it| positions.len() < limit || Some(it) <= positions.last());
         assert!(due.eq(positions.iter().copied().filter(of_others)));
+        let later = all.iter().filter(|line| line.position.timestamp > after.timestamp);
+        let due = DebitPage::of(
+            later.map(|it| (it.position.timestamp, it.change)).collect(),
+            limit.max(1),
+        );
+        assert_eq!(book.debits(slot as Slot, (after.timestamp, at), limit.max(1))?, due);
         for before in [after, Position::end_of(Timestamp::MAX)] {
             let older = &all[..all.partition_point(|line| line.position < before)];
             let page: Vec<_> = older.iter().copied().rev().take(limit).collect();

@@ -4,20 +4,20 @@
 //! For a busy one the leader keeps two running sums, up to the window's start and up to the present, and reads
 //! only the postings that either has yet to pass. While the wallet is far from its limit, it seldom reads even those.
 
-use meridian_model::{Position, WalletId};
+use meridian_model::WalletId;
 use meridian_protocol::ports::{Book, Paged, PagingIn, Read, Slot};
 use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
 const PAGE_ROWS: usize = 4_096;
-/// About a millisecond's work. A longer read goes on when its debit comes back.
-const ROWS_AT_ONCE: usize = 4 * PAGE_ROWS;
+/// One turn reads as many as all before it, within these bounds. A longer read goes on when its debit comes back.
+const ROWS_AT_ONCE: [usize; 2] = [4 * PAGE_ROWS, 32 * PAGE_ROWS];
 /// Reading fewer again costs less than keeping their sums.
 const KEPT_ROWS_MIN: u64 = 32;
 /// The sums catch up after so many debits, or so long, so that they never have far to go.
 const UNREAD_DEBITS_MAX: u32 = 256;
 const UNREAD_SPAN_MAX: Span = Span::from_millis(100);
-/// Unused sums are dropped after this, or if they have passed a page of rows, after their window.
+/// Unused sums are dropped after this, or if they have read a page of rows, after their window.
 const UNUSED_MAX: Span = Span::from_secs(10);
 
 #[derive(Clone, Copy)]
@@ -39,10 +39,10 @@ pub struct Question {
 #[derive(Debug, PartialEq, Eq)]
 pub struct NotYet;
 
-/// The sum of the debits from where its window was first read, up to a position.
+/// The sum of the debits from where its window was first read, up to a timestamp.
 #[derive(Clone, Copy)]
 struct RunningSum {
-    passed: Position,
+    passed: Timestamp,
     sum: i128,
 }
 
@@ -123,17 +123,13 @@ impl Windows {
 
 impl Window {
     fn new(limit_set: Option<Timestamp>, after: Timestamp) -> Self {
-        let start = RunningSum { passed: Position::end_of(after), sum: 0 };
+        let start = RunningSum { passed: after, sum: 0 };
         let (bound, paging, kept_until) = (None, None, after);
         Self { limit_set, start, end: start, bound, parity: 0, rows: 0, kept_until, paging }
     }
 
     fn parity(&self) -> i128 {
-        let of = |RunningSum { passed: Position { timestamp, identity }, sum }| {
-            sum ^ i128::from(timestamp.as_nanos())
-                ^ i128::from(identity.owner)
-                ^ identity.id as i128
-        };
+        let of = |RunningSum { passed, sum }| sum ^ i128::from(passed.as_nanos());
         of(self.start)
             ^ of(self.end)
             ^ self.bound.map_or(0, |it| it.most ^ i128::from(it.from.as_nanos()))
@@ -151,11 +147,12 @@ impl Window {
             Some(Paged::Done) => true,
             Some(Paged::Failed) | None => false,
         };
-        let mut reader = Reader { book, question, rows: 0, passed: 0, is_paged_in, paging: None };
+        let rows_max = (self.rows as usize).clamp(ROWS_AT_ONCE[0], ROWS_AT_ONCE[1]);
+        let mut reader = Reader { book, question, rows: 0, rows_max, is_paged_in, paging: None };
         let found = reader.sum_to(&mut self.end, Timestamp::MAX, settled).and_then(|end| {
             Ok(end - reader.sum_to(&mut self.start, at - window, settled.min(floor - window))?)
         });
-        (self.rows, self.paging) = (self.rows + reader.passed, reader.paging);
+        (self.rows, self.paging) = (self.rows + reader.rows as u64, reader.paging);
         found
     }
 }
@@ -165,8 +162,7 @@ struct Reader<'a, B> {
     book: &'a B,
     question: Question,
     rows: usize,
-    /// How many of them a running sum has taken in.
-    passed: u64,
+    rows_max: usize,
     /// This turn does not ask for the disk again, so it gets through however little is cached.
     is_paged_in: bool,
     paging: Option<PagingIn>,
@@ -181,32 +177,25 @@ impl<B: Book> Reader<'_, B> {
         final_until: Timestamp,
     ) -> Result<i128, NotYet> {
         let (Question { slot, wallet, .. }, mut reached) = (self.question, *running);
-        while reached.passed < Position::end_of(until.min(self.book.ceiling(slot))) {
+        while reached.passed < until.min(self.book.ceiling(slot)) {
             if !self.is_paged_in {
                 // A balance in the past needs the same blocks, and the book can tell if those are cached.
-                self.paging =
-                    self.book.page_in(Read::Balances(&[wallet], reached.passed.timestamp));
+                self.paging = self.book.page_in(Read::Balances(&[wallet], reached.passed));
             }
-            if self.paging.is_some() || self.rows >= ROWS_AT_ONCE {
+            if self.paging.is_some() || self.rows >= self.rows_max {
                 return Err(NotYet);
             }
-            let lines =
-                self.book.statement(slot, reached.passed, until, PAGE_ROWS).or(Err(NotYet))?;
-            for line in &lines {
-                reached = RunningSum {
-                    passed: line.position,
-                    sum: reached.sum - i128::from(line.change.min(0)),
-                };
-                if line.position.timestamp <= final_until {
-                    (*running, self.passed) = (reached, self.passed + 1);
-                }
+            let page =
+                self.book.debits(slot, (reached.passed, until), PAGE_ROWS).or(Err(NotYet))?;
+            for &(timestamp, change) in &page.debits {
+                reached.sum -= i128::from(change);
+                running.sum -= if timestamp <= final_until { change.into() } else { 0 };
             }
-            self.rows += lines.len();
-            if lines.len() < PAGE_ROWS {
-                break;
-            }
+            reached.passed = page.full_at.unwrap_or(until);
+            running.passed = running.passed.max(reached.passed.min(final_until));
+            self.rows += page.postings;
         }
-        running.passed = running.passed.max(Position::end_of(final_until));
+        running.passed = running.passed.max(final_until);
         Ok(reached.sum)
     }
 }
