@@ -37,8 +37,8 @@ impl Allowance {
 
     /// For a debit or a hold of `amount`.
     pub fn of_debit(limit: DebitLimit, used: Used, amount: i128) -> Self {
-        let Used { debited, held, undecided, may_release } = used;
-        let least = debited + amount + if may_release { 0 } else { i128::from(held) };
+        let Used { debited, held, undecided, may_leave } = used;
+        let least = debited + amount + (i128::from(held) - may_leave).max(0);
         Self::of(least, debited + i128::from(held) + undecided + amount, limit.amount)
     }
 }
@@ -51,8 +51,8 @@ pub struct Used {
     pub held: i64,
     /// All undecided debits and holds.
     pub undecided: i128,
-    /// Whether a capture or a void is undecided. Even a capture may commit so early that it has left the window.
-    pub may_release: bool,
+    /// The most of `held` that undecided steps can end. Even a capture may commit so early that it has left the window.
+    pub may_leave: i128,
 }
 
 impl ActionKind {

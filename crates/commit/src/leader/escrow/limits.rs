@@ -113,11 +113,12 @@ impl Escrow {
             settled: oldest.map_or(floor, |it| floor.min(it - Span::NANOSECOND)),
             undecided,
         };
-        let may_release = others.releases > 0 || others.unlimited_debits > 0;
+        let may_leave =
+            if others.releases > 0 { wallet.held.into() } else { others.unlimited_debits };
         let allowance = |debited, undecided| {
             Allowance::of_debit(
                 limit,
-                Used { debited, held: wallet.held, undecided, may_release },
+                Used { debited, held: wallet.held, undecided, may_leave },
                 amount,
             )
         };

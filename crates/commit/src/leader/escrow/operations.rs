@@ -144,8 +144,10 @@ pub(super) fn rule(
         {
             EscrowVerdict::Yield
         }
-        (ActionKind::Release | ActionKind::Extend, _)
-            if contended.is_some_and(|contended| contended.pauses_credits_of(age)) =>
+        // While either is undecided, so may a waiter be. A capture's money counts twice meanwhile.
+        (ActionKind::Release | ActionKind::Extend | ActionKind::Capture, _)
+            if (kind != ActionKind::Capture || change < 0)
+                && contended.is_some_and(|contended| contended.pauses_credits_of(age)) =>
         {
             EscrowVerdict::Yield
         }

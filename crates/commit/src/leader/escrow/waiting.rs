@@ -5,12 +5,13 @@
 //!
 //! While credits keep coming, a waiter cannot be declined in the present. Mostly it can be in the
 //! recent past: see [`lows`](super::lows). Failing that, a wallet whose first waiter starves is
-//! *drained*: younger credits yield until all who were queued then are decided. A drain that drags
+//! *drained*: younger credits and draws on its holds yield until all who were queued then are decided. A drain that drags
 //! on becomes strict, and lets nobody pass. **So the oldest transfer is always decided in the end.**
 
 use std::collections::BTreeSet;
 
 use meridian_model::WalletState;
+use meridian_money::ActionKind;
 use meridian_protocol::Counters;
 use meridian_protocol::ports::Slot;
 use meridian_protocol::wire::AttemptId;
@@ -206,8 +207,12 @@ impl Escrow {
 
     /// The age that a debit takes from the drains that it is part of. With it the oldest drain's
     /// payments pass every other drain. Otherwise two could each wait for the other to end.
+    /// A draw on a hold takes none, since it would then pass the drain that has put it off.
     pub fn inherited_age(&self, postings: &[Posting], since: Timestamp) -> Timestamp {
-        let drains = debits(postings).filter_map(|it| self.contended(it.slot)?.drain);
+        let is_draw = |it: &Posting| it.kind.may_free() || it.kind == ActionKind::Capture;
+        let drains = debits(postings)
+            .filter(|it| !is_draw(it))
+            .filter_map(|it| self.contended(it.slot)?.drain);
         drains.fold(since, |since, drain| since.min(drain.since))
     }
 

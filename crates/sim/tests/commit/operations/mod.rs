@@ -9,6 +9,7 @@ mod races;
 mod rejections;
 mod replacing;
 mod restarts;
+mod starving;
 
 use meridian_model::*;
 use meridian_sim::{CallId, Fault, Options, Shape, Sickness, World};
