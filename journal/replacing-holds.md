@@ -25,6 +25,17 @@ A line's kind, counterparty and original come with the lookup that already fetch
 What is left of a hold comes from sums that have no timestamps. Giving each draw a dated tally would have added rows to every capture, on every replica.
 Instead the lookup reads the owner's wallet strongly, and then takes the sums as they are. Draws on one hold take turns, so those sums were true at some timestamp at or above the read's, and the answer waits until the wallet's newest has passed.
 
+Measured through the commands, with an `everyday` build on a busy host, as medians of five:
+
+| milliseconds | before | after |
+|---|--:|--:|
+| a plain statement of 100,000 lines | 170 (121 to 229) | 112 (111 to 206) |
+| 20,000 lines with references | 502 | 172 |
+| `lookup`, which now also tells what is left | 13 | 21 |
+
+The first row is noise, and shows only that nothing got much slower. Lookups were the worst gap: 64 at a time spent their time in flight, so a role's statements now share 1,024.
+Through the five clients, 1,000 lines with details took 4 to 9 ms more than without, and a replacement or a tip took as long as a hold.
+
 ## What the seeds missed
 
 120 ordinary seeds confirmed only 19 captures, 6 replacements and 4 tips, since most of their holds expire or are named too early. `operations/mixed.rs` draws only on holds that have been confirmed.
