@@ -40,10 +40,12 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 
 **The ledger**
 - [baseline](baseline.md): the first version, with locks, an LSM tree and a Raft group for each shard.
+- [dense-leaders](dense-leaders.md): claims and identities that miss the cache less.
 - [escrow](escrow.md): claims on a balance in place of locks.
 - [operations](operations.md): holds, refunds, terms and deadlines as one kind of step.
 - [names-and-keys](names-and-keys.md): wallets under names with no directory, and an index of keys in each group.
 - [contention](contention.md): busy wallets near zero, and why they are drained in one go.
+- [replacing-holds](replacing-holds.md): raised holds, tips, and the details of a line.
 - [riding](riding.md): spending a credit before it is decided, and declining in the recent past.
 - [collapse](collapse.md): why thin wallets confirmed less as the load rose, and the five causes.
 - [shared-groups](shared-groups.md): many shards in one Raft group.
@@ -65,7 +67,9 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [bursts](bursts.md): bursts, standing queues, one busy payer and many audits.
 - [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and how its questions buried a starved node.
 - [far-reads](far-reads.md): a strong read across regions in one round trip; leased and settled reads.
+- [short-rows](short-rows.md): declines that stay in their sections.
 - [slices](slices.md): reads as slices, and transfers as sections, at the front.
+- [wallet-limits](wallet-limits.md): caps, and limits on debits in a window.
 - [sections](sections.md): the log and the leaders work by the block.
 
 **The clock**
@@ -139,6 +143,9 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [archive-copies](archive-copies.md): three replicas, three copies of the archive.
 - [exact-restores](exact-restores.md): a restore gives exactly the ledger at its time, or is refused.
 - [history-in-parts](history-in-parts.md): history that merges do not write again.
+- [audits-of-the-past](audits-of-the-past.md): old instants from the runs' totals.
+- [stalls-in-the-books](stalls-in-the-books.md): how rows are best fetched, and what that did not gain.
+- [unsaved-tallies](unsaved-tallies.md): a list in place of a tree.
 
 **The node**
 - [engine-in-parts](engine-in-parts.md): the engine as six crates, and what each may borrow of a lane.
@@ -155,6 +162,9 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [waves](waves.md): waiting once for company, and turning the lanes on as few threads as will do.
 - [renames](renames.md): the usual words in place of private ones, with the old and new names of types, files and tests.
 - [steady-rounds](steady-rounds.md): one round for a node under a steady load.
+- [bytes-to-the-front](bytes-to-the-front.md): requests as bytes, replies as words, and callers who wait.
+- [shape-of-a-node](shape-of-a-node.md): what lanes, groups and threads cost in a round.
+- [fewer-wake-ups](fewer-wake-ups.md): gathered replies, longer rounds and reused blocks.
 - [callers-that-wait](callers-that-wait.md): designs for unary callers, none of which was kept.
 - [overload-at-the-door](overload-at-the-door.md): overload from many small callers.
 
