@@ -48,7 +48,9 @@ All but the first are from one run of the client's example `find_latency`. It ch
 So `find` misses its aim, narrowly. It has not been profiled. The suspects are that a strong snapshot must be closed by every group, and that each group then searches each of its runs.
 A busy key comes 32 rows from a group at a time, and each row is a search for a decision. Keys suit orders and tickets, and a shop's whole history is better read as its statement.
 
-`clients/conformance/check --timings` has rows for these calls, which have not been run yet.
+The new rows of `clients/conformance/check --timings` were run once, for Rust, Python and the commands, with a test build on an overloaded host. So only their proportions tell anything.
+Through Rust, 10,000 names open in 150 ms, but resolve in 700, since each name takes a strong read and a scan of its own. That is the worst gap, and it is not mended.
+One `find` took 10 ms where a lookup took 0.6, and 100,000 operations with one key were listed in 0.9 s.
 
 ## Wrong guesses
 
