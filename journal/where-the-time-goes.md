@@ -73,3 +73,16 @@ Three nodes in one region, at the same commit, in single runs:
 | 600,000/s on 40M wallets, with 4 lanes and 12 groups | 20.4 µs: lanes 12.6, API 3.5, checkpoints 1.9, peers 1.5, log 0.8. 19% is in the kernel. The median is 11.5 ms, and the p99 27. |
 | 250,000/s on 10M wallets, with 1 lane and 3 groups | 9.7 µs: lane and peers 6.1, API 1.5, checkpoints 1.1, log 0.7 |
 | The prototype, at 600,000/s on 40M wallets | 2.1 µs: lane 1.44, history 0.37, log 0.16, merges 0.15 |
+
+## Fewer lanes and groups
+The table blames frames, whose number is the fronts times the groups. On one host fewer lanes are cheaper, but there the hot group's leader soon fills. So 18 machines are asked which shape suits them, and then for the table again.
+
+These are single runs of 12 s at 1,200,000/s on 40M wallets, with no fault, on one set of VMs. The build is an `everyday` one from between the two tables. Each generator checked its own history.
+
+| lanes, groups | nodes' cores | frames/s | writes to peers/s | missed, of 29M | the generators' medians, ms |
+|---|---|---|---|---|---|
+| 3, 54 | 36 | 720,000 | 146,000 | 458,000 | 104 to 155 |
+| 6, 108 | 44 | 1,511,000 | 148,000 | 75,000 | 115 to 190 |
+| 4, 72 | 41 | 952,000 | 139,000 | 315,000 | 120 to 181 |
+
+Half the lanes save half the frames and only a fifth of the CPU, and miss more. So frames are a smaller part of the cost than we took them for, and the shape stays.
