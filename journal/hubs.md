@@ -57,7 +57,7 @@ The grid's is a release build of `84d7a26e`. The hubs' is an `everyday` build th
 | hubs | 60,000 for 45 s, with faults | **465,924** | 204 to 260 | 973 | 80 |
 
 **The target is missed.** A node's writes are now the same at 600 nodes as at 180, and the cluster keeps up where it fell ever further behind. But it is slow, and takes over twice the cores.
-Nearly all the first run's misses were in one region. We did not trace them. Nodes on the machines that lost most did not call themselves sick, so nobody avoided their hubs.
+Nearly all the first run's misses were in one region. We did not trace them.
 
 In the last run a master lied from second 5, and a hub was killed at 13. Neither cost a miss. The worst second's p99 was 754 ms at the kill, among others of 330 to 830 before and after it.
 The merchant's region was cut off at 27, and **by our mistake the killed node was still down.** So its groups had one replica of three, and about 1% of transfers were missed from then on. The other misses were reads, which we take to have waited for those groups' open Prepares.
