@@ -130,7 +130,31 @@ That is BBR's probe of the round trip, which lasts 200 ms. We had acquitted BBR 
 - *Four lanes* looked best in one short run at 1,000,000/s. The one full run with them had slower processors, so four against six is not settled.
 
 ## The full runs
-[scale.md](../docs/scale.md) has those of `52a7e510`, on one set of Zen 4 machines. These are the others:
+These are of `52a7e510`, for 120 s on one set of Zen 4 machines. The region was cut off after 40 s and stayed away. Each row is one run, with its histories checked together.
+
+| offered/s | confirmed/s | missed | median ms: transfers, reads | a second's p99 outside the failover, ms: median, worst | longest wait | cores stolen from a node: worst mean, worst second |
+|---|---|---|---|---|---|---|
+| *the target* | | 0 | 80, 80 | 200 | 1.5 s | |
+| 1,200,000 | 1,137,000 | 0 | 108, 125 | 190, 253 | 1.2 s | 0.7, 3.4 |
+| 1,200,000 | 1,137,000 | 0 | 105, 132 | 184, 373 | 2.5 s | 2.2, 3.8 |
+| 1,200,000 | 1,137,000 | **14,220** | 105, 123 | 179, 741 | 2.6 s | 0.8, 3.6 |
+| 1,100,000 | 1,043,000 | 0 | 106, 126 | 184, 766 | 3.0 s | 1.0, 4.1 |
+| 1,100,000 | 1,043,000 | 0 | 106, 122 | 177, 309 | 1.6 s | 0.7, 4.1 |
+| 1,100,000 ‡ | 1,037,000 | **77,232** | 112, 146 | 203, 1,663 | 3.7 s | 1.3, 5.9 |
+| 600,000 of `cards` | 572,000 | **4** | 114, 137 | 201, 403 | 2.0 s | 1.4, 4.5 |
+| 600,000 † | 569,000 | 0 | 99, 111 | 176, 750 | 2.5 s | 0.8, 4.0 |
+
+† For 170 s, with a master that lies by 5 ms. The region returns after 30 s, a node then loses power, and each region restarts in turn. The cluster was whole within about 15 s of each.
+‡ Its six histories were checked only one by one.
+
+The machines were shared VMs with 8 cores of AMD Zen 4 and 32 GiB, about 2 ms apart. Their network's tunnel took about a core of each. The 60 ms were simulated, and time reached every master without them. Each node had six lanes, and TLS was on.
+
+- **There is little to spare.** The misses at 1,200,000/s came while other guests took two to three cores from one node. On slower Zen 3 processors, with four lanes, one run **missed 19M.**
+- **A billion wallets open in 26 to 30 s** with no other load, or in 50 s on the slower processors.
+- **Hot groups are placed apart only by `rebalance --watch`,** which these runs did not use.
+- **Nine nodes on one host** of 32 cores held 600,000/s through the cut in three runs of 15 s. The median was 88 to 90 ms, and the longest wait 1.6 to 2.9 s.
+
+These are the others:
 
 - **A rehearsal** shortly before `eaa194d4` had Zen 3 machines and four lanes. It missed 19.1M, and refused some even before the cut. The survivors confirmed 800,000 to 1,170,000 a second, and lost up to 2.3 cores each. Each history was checked by itself, and we ended the joint check early.
 - **The first run with further faults missed 3.6M, by our mistake.** We had not synced the cluster file, so the power loss emptied it and that node stayed down. Our steps then restarted a second region without the cluster being whole, and some groups had no majority. The check found no violation.

@@ -10,6 +10,51 @@ One host cannot hold a billion wallets three times, nor carry 1,200,000/s across
 2. Does the merchant's region come back under that load, and what does its return cost?
 3. At what rate does something give way, and what?
 
+## The second table
+This is a release build with a day's work on the rows' path and on rounds, in the same shape. **The job held.** It confirmed 1,134,000/s and missed nothing, and the longest wait was 1.6 s. The six histories were checked together, and no answer was wrong.
+It is one run, on another set of VMs. Other guests took 2 to 23% of a machine, and 9% on average, **so much of the difference from the first table is the machines.** Its limits are counted in the same way.
+
+| phase | the limit, s | half, 90% and all done, s | computing | sending | network stack | disk | stolen | idle | lanes: running, waiting for a core |
+|---|---|---|---|---|---|---|---|---|---|
+| start | 0.5 | 5, 5, 5 | 1% | 1% | 5% | 0% | 5% | 88% | 0%, 0% |
+| opening the wallets | 1.7 | 30, 30, 30 | 19% | 3% | 12% | 4% | 10% | 52% | 23%, 5% |
+| load | 153.06 | 154.0, 154.0, 154.0 | 20% | 3% | 18% | 4% | 9% | 47% | 31%, 9% |
+| failover | 0.25 | all between 0.3 and 0.9 | 25% | 3% | 18% | 4% | 9% | 40% | 34%, 10% |
+| catching up | 1.3 | 25, 27, 27 | 14% | 3% | 15% | 8% | 10% | 49% | 20%, 6% |
+
+| | the limit | before the cut | failover, 5 s | region away | catching up |
+|---|---|---|---|---|---|
+| decided/s | about 40M | 1,210,000 | 1,204,000 | 1,215,000 | 1,210,000 |
+| a typical second's median, ms | 62 | 101 | 124 | 109 | 113 |
+| its p99, ms | 62 | 163 | 213 | 190 | 201 |
+| mean time in the node, ms | 62 | 89 | 103 | 93 | 95 |
+| of that, until it has a timestamp | 0 | 9 | 9 | 8 | 9 |
+| of that, one sync; commit-wait | 0.2; 0 | 0.7; 0 | 0.7; 0 | 0.7; 0 | 0.7; 0 |
+| CPU for a transfer and its read, µs | 2.1 | 32 | 27 | 25 | 35 |
+| its frames; its writes to peers | 0.085; 0.085 | 1.80; 0.18 | 1.26; 0.12 | 1.19; 0.10 | 1.36; 0.14 |
+| its bytes to peers; to disks | 136; 410 | 487; 645 | 348; 503 | 316; 707 | 570; 1,483 |
+| handovers | | 4 | 0 | 2 | 30 |
+| groups that a serving node leads at the end | 6, or 9 | 6 | up to 12 | up to 12 | 4 to 8 |
+
+Over the whole run the median transfer took 107 ms and its p99 254. For reads they were 130 and 484. The decided include the 1% that are sent twice.
+Of the 101 ms before the cut, 12 passed outside the node, 9 before the timestamp and 60 in the round trip. The other 20 were rounds and hops.
+
+**Why the last were last.** No phase has a tail of machines. All wait for the same elections, or the same client. The returning nodes took 22 to 27 s, at the pace that their leaders allow them, and the last had only 4% stolen.
+
+**The two builds on the same machines,** once each, for 12 s on 40M wallets with no fault:
+
+| | missed | nodes' cores | the generators' medians, ms |
+|---|---|---|---|
+| `84d7a26e` | 1,248,000 | 47 | 119 to 134 |
+| this build | 0 | 38 | 115 to 187 |
+
+**What stands in the way.**
+- A transfer still costs 15 times its limit, and 1.8 frames. The tunnel takes nearly as much CPU as the lanes and the API together.
+- Reads are slower than transfers: a third block, and 40% move up.
+- The region's return raised the worst second's p99 from 190 ms to 578, in the seconds in which its groups were handed back. Catching up itself cost little.
+- Survivors lead 6 to 12 groups each, since a group can go only to its own followers. Hot groups still do not move apart by themselves.
+- We did not push this build past 1,200,000/s, nor run it for ten minutes. A generator would then need about 25 GB for its history and the excerpts.
+
 ## The first table, at `84d7a26e`
 **The job did not hold.** It confirmed 826,000/s, and missed 99M of 360M transfers and reads. The six histories were checked together, and no answer was wrong.
 This is one run, with six lanes and six groups on each node. The machines were shared VMs of Zen 4, whose network is a tunnel in user space. Other guests took 0 to 49% of a machine's cores, and 22% on average. [Earlier runs](nations-peak.md) lost half as much, and held this rate twice in three.
