@@ -227,6 +227,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [bugs-found-by-simulation](bugs-found-by-simulation.md): each seed that failed, and why.
 - [store-in-the-simulator](store-in-the-simulator.md): the real store under every seed, a label that was never synced, and why the disk in memory stayed as its model.
 - [aimed-faults](aimed-faults.md): why tens of thousands of seeds missed two leaders and a sole voter, and what finds them.
+- [check-of-the-redesigns](check-of-the-redesigns.md): what was aimed at the dense leaders, limits, names and hubs, and what it found.
 - [review](review.md): what an outsider found in the engine, and verdicts on the changed fault tests.
 - [changed-tests](changed-tests.md): which tests became looser with drops, generations and operations, two promises that narrowed, and what is restored.
 - [weakened-checks](weakened-checks.md): a second reader's verdict on each check that was eased.
