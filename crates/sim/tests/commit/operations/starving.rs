@@ -4,8 +4,8 @@ use super::*;
 
 const HOUR: Span = Span::from_secs(3_600);
 
-/// A step on a hold of 1,000 between these two wallets.
-type Stream = fn(Identity, [WalletId; 2]) -> Kind;
+/// A step on a hold of 1,000 between these two wallets. The last wallet is closed, and in the payee's group.
+type Stream = fn(Identity, [WalletId; 2], WalletId) -> Kind;
 
 fn of([payer, payee]: [WalletId; 2], amount: i64) -> [(WalletId, i64); 2] {
     [(payer, -amount), (payee, amount)]
@@ -14,7 +14,9 @@ fn of([payer, payee]: [WalletId; 2], amount: i64) -> [(WalletId, i64); 2] {
 /// The wallet may use 1,000,000, by its funds or by a limit, and has 800,000 held.
 fn is_decided(stream: Stream, amount: i64, is_limit: bool, is_own: bool) -> bool {
     let mut bank = Bank::with(Shape { nodes: 9, real_store: false, ..Shape::default() });
-    let [a, b, c] = bank.euros;
+    let ([a, b, c], [_, closed, _]) = (bank.euros, bank.more_euros);
+    bank.confirms(pay(&of([closed, b], 100)));
+    bank.confirms(set(closed, WalletStatus::Closed));
     bank.confirms(limit(a, if is_limit { 1 << 40 } else { 999_900 }));
     if is_limit {
         let amendment = Amendment::DebitLimit(Some(DebitLimit { amount: 1_000_000, window: HOUR }));
@@ -25,7 +27,7 @@ fn is_decided(stream: Stream, amount: i64, is_limit: bool, is_own: bool) -> bool
     bank.slow_down(1, ms(3));
     let mut debit = None;
     for (tick, hold) in holds.into_iter().enumerate() {
-        bank.send(stream(hold, [a, b]));
+        bank.send(stream(hold, [a, b], closed));
         if tick == 25 {
             debit = Some(bank.send_as(if is_own { a } else { c }, pay(&of([a, c], amount))));
         }
@@ -51,30 +53,38 @@ fn starves_nobody(stream: Stream) {
 
 #[test]
 fn beside_captures_that_keep_the_rest() {
-    starves_nobody(|hold, pair| capture(hold, &of(pair, 500), true));
+    starves_nobody(|hold, pair, _| capture(hold, &of(pair, 500), true));
 }
 
 #[test]
 fn beside_final_captures_of_a_part() {
-    starves_nobody(|hold, pair| capture(hold, &of(pair, 999), false));
+    starves_nobody(|hold, pair, _| capture(hold, &of(pair, 999), false));
 }
 
 #[test]
 fn beside_chargebacks() {
-    starves_nobody(|_, pair| chargeback(&of(pair, 1)));
+    starves_nobody(|_, pair, _| chargeback(&of(pair, 1)));
 }
 
 #[test]
 fn beside_extensions() {
-    starves_nobody(|hold, pair| replace(hold, &of(pair, 1_000), HOUR));
+    starves_nobody(|hold, pair, _| replace(hold, &of(pair, 1_000), HOUR));
 }
 
 #[test]
 fn beside_raised_holds() {
-    starves_nobody(|hold, pair| replace(hold, &of(pair, 1_001), HOUR));
+    starves_nobody(|hold, pair, _| replace(hold, &of(pair, 1_001), HOUR));
 }
 
 #[test]
 fn beside_tips() {
-    starves_nobody(|hold, pair| tip(hold, &of(pair, 1_001)));
+    starves_nobody(|hold, pair, _| tip(hold, &of(pair, 1_001)));
+}
+
+/// Each is claimed, and then declined since its payee is closed. No drain puts off a chargeback.
+#[test]
+#[should_panic(expected = "it waits for as long as they come")]
+fn known_bug_a_debit_waits_beside_chargebacks_that_are_always_undecided() {
+    let stream: Stream = |_, [payer, _], closed| chargeback(&of([payer, closed], 5_000));
+    assert!(is_decided(stream, 200_000, true, true), "it waits for as long as they come");
 }
