@@ -2,7 +2,7 @@
 
 **The question.** [The meter](meter.md) counted 57,994 instructions for a transfer and its read, and about 34,000 after [slices](slices.md), [sections](sections.md) and [parts](history-in-parts.md). Did the nodes' CPU fall as far?
 
-**The method.** Release builds of 8915b2b6 and of the sections took turns on 32 cores, three runs each. [Performance](../docs/performance.md#the-present-version) has every run. The host took up to 71 s of CPU from a run in the first two rounds, and about 1 s in the third.
+**The method.** Release builds of 8915b2b6 and of the sections took turns on 32 cores, three runs each. The host took up to 71 s of CPU from a run in the first two rounds, and about 1 s in the third.
 
 | case | the new median over the old | in the quiet third round |
 |---|---|---|
@@ -21,4 +21,16 @@
 - Real lanes may fill smaller sections and slices than the meter's one thread, and unpack more, since reads of hot wallets move up.
 - The comparison is with 0.4.0, so it also pays for the parity and notes that were added since. Votes and commits of single rows have lost their prefetching.
 
-**Next.** Profile a release build at 600,000/s with its counters of unpacked rows, before any further work on instructions.
+**The profile,** taken later, showed stalls: first touches of cold memory, blocks that another thread had freed, and a fixed cost for each lane's round. Work on those, in [the shape of a node](shape-of-a-node.md), [its rounds](fewer-wake-ups.md), [the front](bytes-to-the-front.md), [the leaders](dense-leaders.md) and [the books](stalls-in-the-books.md), raised the meter's instructions by 7.5% and cut the time.
+[Performance](../docs/performance.md#the-present-version) has every run of this second comparison.
+
+| case | the new median over 0.4.0's | the aim |
+|---|---|---|
+| 600,000/s, transfers for each core-second | 1.77 | 3 |
+| 120,000/s, the same | 1.52 | about 2 |
+| `cards`, the same | 1.84 | 2 |
+| 1,000 callers, transfers a second | 1.53 | about 1.9 |
+| 1,000 callers, for each core-second | **0.68** | no worse |
+| 600,000/s, the median | **1.21** | no worse |
+
+The leaders' changes, the front's second step and the final rule for rounds were not compared by themselves on a quiet machine, so only their sum is accepted.
