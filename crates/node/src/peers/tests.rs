@@ -348,7 +348,11 @@ fn assert_refused(who: &str, node: &End, credentials: Credentials) {
 
 /// Three nodes, of which the first and the last reach each other through the middle one.
 fn in_a_line(cluster: &Cluster) -> [End; 3] {
-    let ends = [0, 1, 2].map(|node| End::start(cluster.credentials(node)));
+    lined_up([0, 1, 2].map(|node| End::start(cluster.credentials(node))))
+}
+
+/// From now on the outer two may call the middle one unasked, as they check their relay.
+fn lined_up(ends: [End; 3]) -> [End; 3] {
     for (node, end) in ends.iter().enumerate() {
         let mut peers = peers_at(ends.each_ref().map(|end| end.port), Duration::ZERO);
         peers[2 - node].relays.usual = [None, Some(1).filter(|_| node != 1)];

@@ -47,10 +47,11 @@ fn a_connection_outlasts_a_new_node_unless_its_ends_mean_different_ones() {
 #[test]
 fn a_node_that_starts_behind_hears_nobody_until_it_has_the_file() {
     let cluster = Cluster::new();
-    let [a, b, c] = in_a_line(&cluster);
+    let [a, b, c] = [0, 1, 2].map(|node| End::start(cluster.credentials(node)));
     let newer = cluster.grown();
     [&b, &c].into_iter().for_each(|end| end.follow(cluster.file.roster()));
     a.follow(newer.clone());
+    let [a, b, c] = lined_up([a, b, c]);
     // However slow this machine is.
     until("it is greeted while it starts", || {
         b.transport.file_versions.restart();
