@@ -25,7 +25,7 @@ Random traffic never showed it, since its gaps end every wait. A table of 13 ste
 | An audit that shares no code with Meridian, on real nodes. | 10 runs of 8 scenarios, with 5.3 million tries and 789 faults. |
 | Scripts that once showed a loss, a misorder, a wrong answer or a hole in access. | 45 of 47 pass. Two can no longer set their scene: one reads an old manifest, and one uses stock time servers. |
 
-Every other test that was changed or replaced is as strict as before. The tests of hubs bound the links of the whole cluster, where those of the grid bounded each node's.
+Every other changed test that the checker read is as strict as before. It did not report on those of the escrow table. The tests of hubs bound the links of the whole cluster, where those of the grid bounded each node's.
 
 ## What was not checked
 
