@@ -27,3 +27,7 @@ A late question now goes to the leader, as a single transfer's does. Only a hast
 | A decline as a row of the section, with no claim | Not built. Every replica and every participant would log a Prepare for it, and the section's format would need a verdict. |
 | The front gets a witness for all its returned rows at once | It did already. The cost was in unpacking twice, and not in the witness. |
 | Log the declines as columns, and answer them so | Not built. It needs a second path from the verdict to the answer, for what is left of 5%. |
+
+## A late answer
+At first a row whose answer was late went on singly. One failover across regions then waited 722 ms, where 600 are allowed. Repeating every late question to the leader mended that, but raised one second's p99 after a ring of cut links from under 6.8 ms to 7.2, which another story refuses.
+Repeating only those that had gone to a nearby replica left the 722 ms, so a silent replica is not the whole cause. Questions are now repeated only across regions. Both stories pass unchanged, but neither failure was traced, and the second may be chance.

@@ -60,6 +60,14 @@ struct Lot {
     questions: Vec<Question>,
 }
 
+impl Question {
+    /// Whether it is put to the leader until it is answered. Across regions, a row that went on singly would first
+    /// wait for a nearby replica. A hasty row needs that leader only for its clock, so it goes back for a witness.
+    fn is_repeated(&self, lane: &Context) -> bool {
+        lane.turn.config.topology.regions > 1 && self.hasty_until.is_none()
+    }
+}
+
 impl Lot {
     fn ask(&mut self, lane: &mut Context, owner: GroupId, question: usize) {
         let Self { id, currency, stamp, .. } = *self;
@@ -187,7 +195,7 @@ impl<B: Book> Leader<'_, B> {
             if lot.questions[at].asked.give_up_nearby() {
                 lot.ask(&mut self.lane, self.ledger.group, at);
                 return true;
-            } else if lot.questions[at].hasty_until.is_none() {
+            } else if lot.questions[at].is_repeated(&self.lane) {
                 return true;
             }
         }
@@ -289,17 +297,17 @@ impl<B: Book> Leader<'_, B> {
         self.ask_singly_for(met);
     }
 
-    /// A late question goes to the leader next. A row that went on singly instead would wait for the same silent replica again.
-    /// But a hasty row needs that leader only for its clock, so it goes back for a witness.
+    /// A row whose answer is late goes on singly, and so asks again, unless its question is repeated.
     pub(super) fn sweep_short_rows(&mut self) {
         let (mut late, now) = (vec![], self.lane.turn.now);
         for lot in &mut self.leadership.coordinator.short_rows.lots {
             let awaited = lot.rows.iter().fold(0, |all, it| all | it.awaits);
             for at in (0..lot.questions.len()).filter(|at| awaited >> at & 1 == 1) {
-                let Question { asked, hasty_until, .. } = &mut lot.questions[at];
+                let is_repeated = lot.questions[at].is_repeated(&self.lane);
+                let asked = &mut lot.questions[at].asked;
                 let is_overdue = asked.is_overdue(&mut self.lane);
                 let has_no_leader = self.lane.peers.routes.leader(asked.group).is_none();
-                if hasty_until.is_some() && (is_overdue || has_no_leader) {
+                if !is_repeated && (is_overdue || has_no_leader) {
                     late.push((lot.id, at));
                 } else if is_overdue {
                     lot.ask(&mut self.lane, self.ledger.group, at);
