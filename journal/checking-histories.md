@@ -39,3 +39,16 @@ records and touching their wallets first took a check of 20M records from 10.1 a
 **P4 cannot be seen directly**, because no answer carries an error bound. Its consequence can: stamps
 keep pace with the recorder's counter. That is off by default, because a recorder in a paused virtual
 machine would break it with no fault of the ledger's.
+
+## Ten minutes at 1,200,000 a second
+That run has 1.4 billion answers on six generators. With excerpts, the one that judges the merchant gets a fifth of all lines on top of its share: about 750 million records, or 48 GB with their index. It has 32.
+
+| option | why not, or why |
+|---|---|
+| More generators | The merchant's lines still meet in one. |
+| Check while the load runs | The generators need a service between them, and it takes their CPU while they are being timed. A transfer left `unknown` is settled only at the end. Not built. |
+| Excerpts without ids and times | Half the bytes, but the replay still sorts them all in memory. Not built. |
+| **Postings** | Each part checks its own history for identities and real-time order, as before. What remains concerns each wallet alone, so it is written as sorted lines of about 10 bytes, and merged from disk. |
+
+Postings cover only plain transfers and present reads, and are refused for anything else. They leave open the order of writes to one wallet at the very same timestamp, since they have no identities.
+Tests compare their verdict with the whole history's, and plant each kind of wrong answer.

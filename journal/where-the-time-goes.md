@@ -10,6 +10,12 @@ One host cannot hold a billion wallets three times, nor carry 1,200,000/s across
 2. Does the merchant's region come back under that load, and what does its return cost?
 3. At what rate does something give way, and what?
 
+The run of ten minutes asks them three more:
+
+4. Does the rate hold once the filters cover only a tenth of the ids, with a feed consumer, and when the region was away for two minutes?
+5. Which of the waits for company make up the 40 ms that a transfer spends beyond its round trip, and what does each cost to remove? One host has neither the tunnel's price for a packet nor the cores.
+6. Do three runs of three hold?
+
 ## The second table
 This is a release build with a day's work on the rows' path and on rounds, in the same shape. **The job held.** It confirmed 1,134,000/s and missed nothing, and the longest wait was 1.6 s. The six histories were checked together, and no answer was wrong.
 It is one run, on another set of VMs. Other guests took 2 to 23% of a machine, and 9% on average, **so much of the difference from the first table is the machines.** Its limits are counted in the same way.

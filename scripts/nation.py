@@ -176,16 +176,17 @@ def load(args: argparse.Namespace) -> None:
     words += ["--part", f"{args.part}/{args.parts}", "--region", args.part % REGIONS, "--json"]
     # With many nodes, most of a node's packets would otherwise be its clients' tiny batches.
     words += ["--linger-ms", 4]
-    history = args.dir / f"part{args.part}.packed"
-    words += ["--start-at", args.start_at, "--history", history]
+    history, is_plain = args.dir / f"part{args.part}.packed", not args.workload.startswith(("cards", "contended"))
+    words += ["--start-at", args.start_at, *(["--postings", args.dir / "out"] if is_plain else ["--history", history])]
     with open(args.dir / f"part{args.part}.json", "w") as report:
         subprocess.run(command(*words), stdout=report, check=True)
-    meridian("excerpt", history, "--to", args.dir / "out")
+    if not is_plain:
+        meridian("excerpt", history, "--to", args.dir / "out")
 
 
 def check(args: argparse.Namespace) -> None:
-    """Checks one part where it was sent. First copy here each other generator's out/*-for-PART.packed."""
-    histories = [args.dir / f"part{args.part}.packed", *args.dir.glob(f"*-for-{args.part}.packed")]
+    """Checks one part where it was sent. First copy each other generator's out/*-for-PART.* into out/ here."""
+    histories = [*args.dir.glob(f"part{args.part}.packed"), *args.dir.glob(f"out/*-for-{args.part}.*")]
     with open(args.dir / f"part{args.part}.check", "w") as verdict:
         subprocess.run(command("check", *histories, "--json"), stdout=verdict, check=True)
 

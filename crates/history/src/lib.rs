@@ -12,7 +12,9 @@ mod operation;
 mod record;
 pub mod serial;
 
+pub use check::postings::{PostingsError, check_postings};
 pub use check::{Promise, Report, SetupMismatch, Violation, check};
+pub use format::postings::POSTINGS_EXTENSION;
 pub use format::{FileError, Trace};
 pub use history::History;
 pub use operation::{Deadline, Kind, Operation};

@@ -1,7 +1,11 @@
 //! Random histories of a ledger that is right by construction: the checker must accept them all, in
 //! either file form, and notice one wrong balance.
 
-use meridian_history::{Answer, Found, History, Op, Part, Record, Report, Setup, Trace, check};
+use std::path::{Path, PathBuf};
+
+use meridian_history::{
+    Answer, Found, History, Op, Part, Record, Report, Setup, Trace, check, check_postings,
+};
 use meridian_model::Leg;
 use meridian_time::{Monotonic, Timestamp};
 use rand::rngs::SmallRng;
@@ -80,16 +84,24 @@ fn one_wrong_balance_is_always_found() {
     }
 }
 
-/// Deals the records to three parts, and checks each with the excerpts of the others.
-fn check_by_shares(records: Vec<Record>, has_own_ids: bool) -> Vec<Report> {
-    let parts = [0, 1, 2].map(|index| Part { index, count: 3 });
-    let mut histories = parts
+fn three_parts() -> [Part; 3] {
+    [0, 1, 2].map(|index| Part { index, count: 3 })
+}
+
+fn deal_to_parts(records: Vec<Record>, has_own_ids: bool) -> [History; 3] {
+    let mut histories = three_parts()
         .map(|part| History::new(Setup { part: Some(part), has_own_ids, ..history(vec![]).setup }));
     for (line, record) in records.iter().enumerate() {
         let named = if let Op::Lookup(it) = record.op { Some(it) } else { record.op.identity() };
         let own = named.filter(|_| has_own_ids);
         histories[own.map_or(line, |identity| identity.id as usize) % 3].push(record);
     }
+    histories
+}
+
+/// Deals the records to three parts, and checks each with the excerpts of the others.
+fn check_by_shares(records: Vec<Record>, has_own_ids: bool) -> Vec<Report> {
+    let (parts, histories) = (three_parts(), deal_to_parts(records, has_own_ids));
     let check_share = |part: Part| {
         let shown = |it: &History| {
             if it.setup.part == Some(part) { it.clone() } else { it.excerpt_for(part) }
@@ -141,8 +153,122 @@ fn a_check_by_shares_finds_a_wrong_balance_a_baseless_decline_and_an_overdraft()
         records.truncate(records.iter().rposition(|it| spoilt(it).is_some()).unwrap() + 1);
         let last = records.last_mut().unwrap();
         last.answer = spoilt(last).unwrap();
+        let by_postings = check_by_postings(&deal_to_parts(records.clone(), true));
         let report = Report::of_shares(check_by_shares(records, seed % 2 == 0));
         assert_eq!(report.violations, 1, "seed {seed}: {report}");
+        assert_eq!(by_postings.by_promise.values().sum::<u64>(), 1, "seed {seed}: {by_postings}");
+    }
+}
+
+/// The files for each share.
+fn save_postings(histories: &[History; 3], folder: &Path) -> [[PathBuf; 3]; 3] {
+    for history in histories {
+        history.save_postings(&check(std::slice::from_ref(history)).unwrap(), folder).unwrap();
+    }
+    [0, 1, 2].map(|to| [0, 1, 2].map(|from| folder.join(format!("{from}-for-{to}.postings"))))
+}
+
+fn check_by_postings(histories: &[History; 3]) -> Report {
+    let folder = tempfile::tempdir().unwrap();
+    let files = save_postings(histories, folder.path());
+    Report::of_shares(files.map(|files| check_postings(&files).unwrap()).into())
+}
+
+#[test]
+fn postings_give_the_verdict_of_the_whole_history() {
+    // The long one has several blocks in each file.
+    for (seed, count) in (0..60).map(|seed| (seed, 300)).chain([(60, 500_000)]) {
+        let records = correct_records(seed, count, 0.0);
+        let whole = check(&[history(records.clone())]).unwrap();
+        assert_eq!(check_by_postings(&deal_to_parts(records, true)), whole, "seed {seed}");
+    }
+}
+
+#[test]
+fn postings_show_a_transfer_that_was_lost_doubled_unbalanced_or_stamped_out_of_order() {
+    for seed in 0..120 {
+        let mut records = correct_records(seed, 600, 0.0);
+        records.retain(|record| record.start < record.end);
+        let paid = records.iter().position(|it| matches!(it.answer, Answer::Confirmed(_))).unwrap();
+        let mut copy = records[paid].clone();
+        let (Op::Transfer { id, legs, .. }, Record { start, end, .. }) =
+            (&mut copy.op, &records[500])
+        else {
+            unreachable!()
+        };
+        match seed % 4 {
+            0 => copy.answer = Answer::Refused,
+            1 => {
+                *id ^= 1;
+                records.push(records[paid].clone());
+            }
+            2 => legs[1].change += 1,
+            _ => (copy.start, copy.end) = (*start, *end),
+        }
+        records[paid] = copy;
+        assert!(check_by_postings(&deal_to_parts(records, true)).violations > 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn postings_start_from_a_snapshot_and_object_to_what_is_older() {
+    let records = correct_records(3, 600, 0.0);
+    let since = records[300].answer.timestamp().unwrap();
+    let mut balances = [BALANCE; WALLETS as usize];
+    let before =
+        records.iter().filter(|it| it.start < it.end && it.answer.timestamp() <= Some(since));
+    for leg in
+        before.filter(|it| matches!(it.answer, Answer::Confirmed(_))).flat_map(|it| it.op.legs())
+    {
+        balances[leg.wallet as usize - 1] += leg.change;
+    }
+    let snapshot = Record {
+        op: Op::Read { wallets: (1..=WALLETS).collect(), ago_us: None },
+        answer: Answer::Balances(since, balances.into_iter().collect()),
+        ..records[300].clone()
+    };
+    let violations = |with_snapshot: bool, older: usize| {
+        let later = records.iter().filter(|it| it.answer.timestamp() > Some(since));
+        let mut histories = deal_to_parts(later.cloned().collect(), true);
+        histories[0].setup.since = Some(since);
+        histories[0].extend(with_snapshot.then(|| snapshot.clone()));
+        histories[1].extend(records[..older].iter().cloned());
+        check_by_postings(&histories).violations
+    };
+    assert_eq!(violations(true, 0), 0);
+    assert!(violations(false, 0) > 0 && violations(true, 1) > 0);
+}
+
+#[test]
+fn postings_are_refused_where_they_would_leave_something_unchecked() {
+    let folder = tempfile::tempdir().unwrap();
+    let refusal = |history: &History| {
+        let alone = check(std::slice::from_ref(history)).unwrap();
+        history.save_postings(&alone, folder.path()).unwrap_err().to_string()
+    };
+    let records = correct_records(1, 300, 0.0);
+    assert!(refusal(&deal_to_parts(records.clone(), false)[0]).contains("ids"));
+    assert!(
+        refusal(&deal_to_parts(correct_records(1, 300, 0.3), true)[0]).contains("no final outcome")
+    );
+    let histories = deal_to_parts(records.clone(), true);
+    let (mut audited, total) =
+        (histories[0].clone(), Answer::Total(records[0].answer.timestamp().unwrap(), 1));
+    audited.push(&Record { op: Op::Audit, answer: total, ..records[0].clone() });
+    assert!(refusal(&audited).contains("more than plain"));
+
+    let [files, others, _] = save_postings(&histories, folder.path());
+    assert!(!check_postings(&files[1..]).unwrap().complete);
+    for extra in [&files[0], &others[0]] {
+        assert!(check_postings(&[&files[..], std::slice::from_ref(extra)].concat()).is_err());
+    }
+    let whole = std::fs::read(&files[1]).unwrap();
+    for at in 0..whole.len() {
+        std::fs::write(&files[1], &whole[..at]).unwrap();
+        assert!(check_postings(&files).is_err(), "cut at {at}");
+        std::fs::write(&files[1], [&whole[..at], &[!whole[at]], &whole[at + 1..]].concat())
+            .unwrap();
+        let _no_panic = check_postings(&files);
     }
 }
 

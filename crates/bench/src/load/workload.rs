@@ -60,6 +60,11 @@ impl Workload {
         if self.is_contended() { SCARCE_BALANCE } else { AMPLE_BALANCE }
     }
 
+    /// Whether it has only plain transfers, without conflicts, and reads of the present.
+    pub fn is_plain(self) -> bool {
+        !self.is_contended() && self != Self::Cards
+    }
+
     fn is_contended(self) -> bool {
         matches!(self, Self::Contended | Self::ContendedCards)
     }

@@ -108,6 +108,10 @@ pub struct Args {
     /// Be a client in this region, and send only its payers' transfers.
     #[arg(long, help_heading = PARTS)]
     region: Option<u16>,
+    /// Write `I-for-J.postings` here for each part J, which `check` then takes in place of histories.
+    /// They are far smaller, but only for plain transfers and present reads, as `peak` has.
+    #[arg(long, value_name = "DIR", requires = "part", conflicts_with_all = ["trace", "audit_at"], help_heading = PARTS)]
+    postings: Option<PathBuf>,
     /// Open the wallets and stop.
     #[arg(long, help_heading = PARTS)]
     open_only: bool,
@@ -170,6 +174,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Err(Usage(problem).into());
     }
     let Args { warmup, deadline, patience, part, region, senders, drift_ppm, .. } = args;
+    if args.postings.is_some() && !args.workload.is_some_and(Workload::is_plain) {
+        return Err(Usage(
+            "this workload has more than plain transfers and reads; use --history, not --postings"
+                .into(),
+        )
+        .into());
+    }
     let (start_at, is_closed_loop) = (args.start_at, args.rate.is_none() && args.trace.is_none());
     let callers = args.callers.map(|count| Callers { count, is_closed_loop });
     let config = Config {
@@ -195,10 +206,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // Better to learn this now than after the run.
         File::create(path).map_err(|error| Usage(format!("{}: {error}", path.display())))?;
     }
+    if let Some(path) = &args.postings {
+        std::fs::create_dir_all(path)
+            .map_err(|error| Usage(format!("{}: {error}", path.display())))?;
+    }
     let Run { report, history } = meridian_bench::run(&cluster, &config)?;
     let saved = args.history.map(|path| history.save(&path)).transpose();
+    let posted = args.postings.map(|path| history.save_postings(&report.check, &path)).transpose();
     conclude(&report, args.output)?;
-    Ok(saved.map(drop)?)
+    saved?;
+    Ok(posted.map(drop)?)
 }
 
 /// Missing a rate or a latency is a result. Only a wrong or unverified answer is a failure.
@@ -217,7 +234,7 @@ pub struct MergeArgs {
     /// The history of every part. Balances can be checked only with all of them.
     #[arg(long, num_args = 1.., value_name = "FILE")]
     histories: Vec<PathBuf>,
-    /// In place of the histories: what `check --json` said of each, with the excerpts for it.
+    /// In place of the histories: what `check --json` said of each, with the excerpts or postings for it.
     #[arg(long, num_args = 1.., value_name = "FILE", conflicts_with = "histories")]
     checks: Vec<PathBuf>,
     #[command(flatten)]

@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use meridian_history::{History, Part, Report};
+use meridian_history::{History, POSTINGS_EXTENSION, Part, Report, check_postings};
 
 use crate::common::{Output, Usage};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The histories of one run, as JSON Lines or packed. Together they must hold all its transfers.
-    /// Or one part's history, and the excerpt for it from each other part.
+    /// Or one part's history, and the excerpt for it from each other part. Or every part's postings for one part.
     #[arg(required = true, value_name = "HISTORY")]
     histories: Vec<PathBuf>,
     #[command(flatten)]
@@ -27,6 +27,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// A file that cannot be read is bad usage, so that exit code 1 always speaks of the ledger.
 pub fn check_files(paths: &[PathBuf]) -> Result<Report, Usage> {
+    if paths.iter().any(|path| path.extension().is_some_and(|it| it == POSTINGS_EXTENSION)) {
+        return check_postings(paths).map_err(|error| Usage(error.to_string()));
+    }
     meridian_history::check(&load(paths)?).map_err(|error| Usage(error.to_string()))
 }
 

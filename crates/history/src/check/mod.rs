@@ -14,6 +14,7 @@
 mod identities;
 mod lookups;
 mod order;
+pub(crate) mod postings;
 mod replay;
 mod report;
 mod undecided;
@@ -29,9 +30,13 @@ pub use self::report::{Promise, Report, Violation};
 use crate::format::packed::Chunk;
 use crate::{History, Part, Record, Setup};
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the histories are not of one run: their setup lines differ in {0}")]
 pub struct SetupMismatch(&'static str);
+
+impl SetupMismatch {
+    const SHARE: Self = Self("`excerpt_for`; give one part's history and the excerpts for it");
+}
 
 pub fn check(histories: &[History]) -> Result<Report, SetupMismatch> {
     let lines = Lines::new(histories)?;
@@ -51,6 +56,19 @@ pub fn check(histories: &[History]) -> Result<Report, SetupMismatch> {
     report.absorb(ordering);
     report.absorb(replaying);
     Ok(report)
+}
+
+/// Cuts what is sorted by time into stretches of about `length`, each with whole timestamps.
+fn stretches<T>(
+    mut rest: &[T],
+    length: usize,
+    ts: impl Fn(&T) -> Timestamp,
+) -> impl Iterator<Item = &[T]> {
+    std::iter::from_fn(move || {
+        let (head, tail) = rest.split_at(length.min(rest.len()));
+        let last = ts(head.last()?);
+        rest.split_off(..head.len() + tail.iter().take_while(|it| ts(it) == last).count())
+    })
 }
 
 /// Where a record is.
@@ -104,9 +122,7 @@ impl<'a> Lines<'a> {
                 && setups().all(|setup| setup.excerpt_for.or(setup.part) == Some(share))
         };
         if !share.is_none_or(is_for) {
-            return Err(SetupMismatch(
-                "`excerpt_for`; give one part's history and the excerpts for it",
-            ));
+            return Err(SetupMismatch::SHARE);
         }
         let parts: Vec<_> = setups().filter_map(|setup| setup.part).collect();
         let complete = parts.iter().all(|&part| {

@@ -51,10 +51,8 @@ fn replay<'a>(
         wrong_reads: 0,
     };
     transfers.limited.iter().for_each(|&wallet| replay.serial.watch_debits(wallet));
-    let (mut rest, mut block) = (events, Vec::new());
-    while let Some(last) = rest.get(BLOCK_EVENTS).or(rest.last()) {
-        let (now, later) = rest.split_at(rest.iter().take_while(|it| it.ts <= last.ts).count());
-        rest = later;
+    let mut block = Vec::new();
+    for now in super::stretches(events, BLOCK_EVENTS, |it| it.ts) {
         block.clear();
         block.extend(now.iter().map(|event| lines.get(event.place)));
         replay.balances.warm(block.iter().map(|(_, record)| record));
@@ -394,7 +392,7 @@ impl Replay<'_, '_> {
 
 /// Each wallet's distance from the opening balance. Arithmetic wraps, so nothing in a file can
 /// stop the check; a balance that overflowed turns negative. Wallets outside the share never move.
-struct Balances {
+pub(super) struct Balances {
     opening: i64,
     share: Part,
     dense: Vec<i64>,
@@ -402,7 +400,7 @@ struct Balances {
 }
 
 impl Balances {
-    fn new(Lines { setup, share, .. }: &Lines, events: usize) -> Self {
+    pub fn new(Lines { setup, share, .. }: &Lines, events: usize) -> Self {
         let share = share.unwrap_or(Part::WHOLE);
         let most = DENSE_WALLETS.max(DENSE_WALLETS_PER_EVENT * events as u64);
         let dense = vec![0; (setup.wallets / u64::from(share.count)).min(most) as usize + 1];
@@ -417,21 +415,22 @@ impl Balances {
 
     /// Millions of wallets miss every cache. Touched in one tight loop, their misses overlap.
     fn warm<'a>(&self, records: impl Iterator<Item = &'a Record>) {
-        let mut all = 0;
-        let mut touch = |wallet: WalletId| {
-            all ^= self.place(wallet).and_then(|at| self.dense.get(at)).unwrap_or(&0)
-        };
         for record in records {
             match &record.op {
-                Op::Read { wallets, .. } => wallets.iter().for_each(|&wallet| touch(wallet)),
-                op => op.legs().iter().for_each(|leg| touch(leg.wallet)),
+                Op::Read { wallets, .. } => self.warm_wallets(wallets.iter().copied()),
+                op => self.warm_wallets(op.legs().iter().map(|leg| leg.wallet)),
             }
         }
-        std::hint::black_box(all);
     }
 
     #[inline]
-    fn get(&self, wallet: WalletId) -> i64 {
+    pub fn warm_wallets(&self, wallets: impl Iterator<Item = WalletId>) {
+        let slots = wallets.filter_map(|wallet| self.dense.get(self.place(wallet)?));
+        std::hint::black_box(slots.fold(0, |all, slot| all ^ slot));
+    }
+
+    #[inline]
+    pub fn get(&self, wallet: WalletId) -> i64 {
         let moved = self
             .place(wallet)
             .and_then(|at| self.dense.get(at).or_else(|| self.sparse.get(&wallet)));
@@ -439,7 +438,7 @@ impl Balances {
     }
 
     #[inline]
-    fn apply(&mut self, legs: &[Leg]) {
+    pub fn apply(&mut self, legs: &[Leg]) {
         for leg in legs {
             let Some(place) = self.place(leg.wallet) else { continue };
             let moved = match self.dense.get_mut(place) {

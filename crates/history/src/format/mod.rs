@@ -2,6 +2,7 @@
 
 pub(crate) mod json;
 pub(crate) mod packed;
+pub(crate) mod postings;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
