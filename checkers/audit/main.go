@@ -10,6 +10,8 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"meridian/checkers/audit/client"
 	"meridian/checkers/audit/faults"
 	"meridian/checkers/audit/load"
+	"meridian/checkers/audit/outputs"
 	"meridian/checkers/audit/record"
 )
 
@@ -29,6 +32,9 @@ func main() {
 	flag.Float64Var(&rates.Aimed, "aimed", 0, "further transfers a second, sent to their leaders: half plain, and half among wallets that are nearly empty")
 	flag.Float64Var(&rates.Crowded, "crowded", 0, "further transfers a second, to one much-read wallet and among a few thin ones")
 	flag.Float64Var(&rates.Ballast, "ballast", 0, "unaffordable transfers of 1,000 legs a second, which are not recorded and fill the disks")
+	var beside extras
+	flag.BoolVar(&beside.outputs, "outputs", false, "also record a webhook, whose sink is killed again and again, and a closing export")
+	flag.StringVar(&beside.earlier, "after", "", "the record of the cluster that this one was restored from. Give it to check too")
 	flag.BoolVar(&load.RisingIDs, "rising-ids", false, "begin each transfer's id with the time")
 	flag.StringVar(&plan.Binary, "meridian", "meridian", "the binary, for faults")
 	flag.StringVar(&plan.Episodes, "episodes", "", "`all` the general ones, those for a load with \"aimed\" or \"crowded\", \"pauses\", \"healing\", \"everyday\", or a list. With none, record until interrupted, and leave the faults to others")
@@ -48,9 +54,9 @@ func main() {
 	var err error
 	switch verb, path := flag.Arg(0), flag.Arg(1); {
 	case flag.NArg() == 2 && verb == "record":
-		err = makeRecord(path, *cluster, rates, plan)
+		err = makeRecord(path, *cluster, rates, plan, beside)
 	case flag.NArg() == 2 && (verb == "check" || verb == "plant"):
-		err = judge(path, verb == "plant")
+		err = judge(path, beside.earlier, verb == "plant")
 	default:
 		flag.Usage()
 		os.Exit(2)
@@ -60,8 +66,31 @@ func main() {
 	}
 }
 
+type extras struct {
+	outputs bool
+	earlier string
+}
+
+// readEarlier leaves out what only the old cluster could continue: its consumers, and its last journal and postings.
+func readEarlier(path string) ([]*record.Event, error) {
+	if path == "" {
+		return nil, nil
+	}
+	events, err := record.Read(path)
+	for _, e := range events {
+		e.Closing = false
+	}
+	return slices.DeleteFunc(events, func(e *record.Event) bool {
+		return e.Op == record.OpFeed || e.Op == record.OpWebhook || e.Op == record.OpPostings
+	}), err
+}
+
 // makeRecord leaves the cluster's failures in the record, for the checker to report.
-func makeRecord(path, clusterFile string, rates load.Rates, plan faults.Plan) error {
+func makeRecord(path, clusterFile string, rates load.Rates, plan faults.Plan, beside extras) error {
+	earlier, err := readEarlier(beside.earlier)
+	if err != nil {
+		return err
+	}
 	out, err := record.Create(path)
 	if err != nil {
 		return err
@@ -73,6 +102,14 @@ func makeRecord(path, clusterFile string, rates load.Rates, plan faults.Plan) er
 	traffic, err := load.New(cluster, rates)
 	if err != nil {
 		return err
+	}
+	traffic.Inherit(earlier)
+	traffic.Earlier.Store(strings.Contains(plan.Episodes, "upgrade"))
+	var commands *outputs.Commands
+	if beside.outputs {
+		if commands, err = outputs.Start(plan.Binary, cluster); err != nil {
+			return err
+		}
 	}
 	interrupted, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	loading, stop := context.WithCancel(context.Background())
@@ -97,6 +134,11 @@ func makeRecord(path, clusterFile string, rates load.Rates, plan faults.Plan) er
 	if err := traffic.Settle(); err != nil {
 		cluster.Broken("", "%v", err)
 	}
+	if commands != nil {
+		if err := commands.Finish(); err != nil {
+			cluster.Broken("", "%v", err)
+		}
+	}
 	if err := cluster.AwaitNoPrepares(); err != nil {
 		cluster.Broken("", "%v", err)
 	}
@@ -104,11 +146,16 @@ func makeRecord(path, clusterFile string, rates load.Rates, plan faults.Plan) er
 	return out.Close()
 }
 
-func judge(path string, plant bool) error {
+func judge(path, earlierPath string, plant bool) error {
+	earlier, err := readEarlier(earlierPath)
+	if err != nil {
+		return err
+	}
 	events, err := record.Read(path)
 	if err != nil {
 		return err
 	}
+	events = append(earlier, events...)
 	if plant {
 		if !check.Plant(events, os.Stdout) {
 			return errors.New("a planted violation was missed")

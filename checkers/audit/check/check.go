@@ -34,6 +34,7 @@ const (
 	Once          Rule = "P5 an identity has one outcome"
 	Asked         Rule = "P5 what has an outcome was sent, and not only refused"
 	Limit         Rule = "P5 no wallet passes its limit, or spends held money"
+	Caps          Rule = "P5 no wallet passes its cap, or its limit on debits"
 	Freezes       Rule = "P5 nothing passes a freeze or a close"
 	Bounds        Rule = "P5 nothing commits above its deadline or expiry"
 	Exceeds       Rule = "P5 captures and refunds stay within their original"
@@ -49,6 +50,10 @@ const (
 	NowTrue       Rule = "Now holds true time"
 	NowPast       Rule = "Now's earliest is above all confirmed before it"
 	Opening       Rule = "a wallet is opened once, and exists from then on"
+	Names         Rule = "a name has one wallet and one class, and a wallet one name"
+	Finds         Rule = "a search finds just the operations with its key, in order"
+	Details       Rule = "a line's details and a lookup's remainder are the replay's"
+	Outputs       Rule = "a webhook and an export have the journal's rows, in order"
 	TurnedAway    Rule = "just the wrong requests are invalid or denied"
 	Serves        Rule = "a majority serves while a fault lasts"
 	Pauses        Rule = "one sick node or link costs only a pause"
@@ -59,8 +64,8 @@ const (
 )
 
 var rules = []Rule{Durable, ReadsInclude, Ordered, NotEarly, NotLate, Whole, WholeLong, WholeTerms, InDoubt, RightSnapshot, Honest,
-	Once, Asked, Limit, Freezes, Bounds, Exceeds, Posts, Justified, Conserved, Conflicts, Lookups, FinalNo,
-	FeedOnce, FeedOrder, Watermarks, NowTrue, NowPast, Opening, TurnedAway, Serves, Pauses, Truthful, Minority, HalfApplied, Recovers}
+	Once, Asked, Limit, Caps, Freezes, Bounds, Exceeds, Posts, Justified, Conserved, Conflicts, Lookups, FinalNo,
+	FeedOnce, FeedOrder, Watermarks, NowTrue, NowPast, Opening, Names, Finds, Details, Outputs, TurnedAway, Serves, Pauses, Truthful, Minority, HalfApplied, Recovers}
 
 type tally struct {
 	checked, broken int
@@ -80,7 +85,8 @@ type checker struct {
 	wallets   map[uint64]*wallet
 	journal   []record.Commit
 	stories   map[record.Identity]*story
-	unexpired []*original // The replay's holds, soonest to expire first.
+	unexpired []*original                  // The replay's holds, soonest to expire first.
+	keyed     map[string][]record.Position // The journal's commits by key, once a search has been checked.
 	confirmed highWater
 	uncertain []*record.Event
 	serving   []*record.Event
@@ -122,6 +128,9 @@ func Check(events []*record.Event) Report {
 			c.require(Recovers, false, e, nil)
 		default:
 			requests = append(requests, e)
+			if e.HTTP {
+				c.reached["tries over HTTP"]++
+			}
 			c.answers[strings.TrimSpace(fmt.Sprint(e.Op, " ", e.Result, " ", e.Detail))]++
 			if e.Closing && e.Result == record.OK {
 				closing = e
@@ -138,13 +147,15 @@ func Check(events []*record.Event) Report {
 		c.afterLoss(loss, closing, requests)
 		return c.Report
 	}
-	c.openings(requests)
+	c.openings(c.names(requests))
 	c.replay(closing)
 	feeds := c.readFeeds(requests)
 	c.transfers(requests)
 	for _, e := range requests {
 		c.request(e)
 	}
+	c.searches(requests)
+	c.outputs(requests)
 	c.audits(requests)
 	c.existence()
 	for _, f := range feeds {

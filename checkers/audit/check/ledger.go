@@ -8,10 +8,11 @@ import (
 )
 
 type wallet struct {
-	terms  record.Terms
-	lines  []record.Line
-	states history[record.State]
-	holds  []*original
+	terms   record.Terms
+	lines   []record.Line
+	debited []int64 // The sum of the debits up to each line.
+	states  history[record.State]
+	holds   []*original
 	// Only the feed says when a wallet was opened. It must not be seen at or below a
 	// timestamp at which it was missed.
 	seenAt, missedAt int64
@@ -50,10 +51,26 @@ func (w *wallet) balance(p record.Position) int64 {
 	return w.terms.Opening
 }
 
+func (w *wallet) post(p record.Position, change int64) {
+	balance, debited := w.terms.Opening, int64(0)
+	if n := len(w.lines); n > 0 {
+		balance, debited = w.lines[n-1].BalanceAfter, w.debited[n-1]
+	}
+	w.lines = append(w.lines, record.Line{Position: p, Change: change, BalanceAfter: balance + change})
+	w.debited = append(w.debited, debited-min(change, 0))
+}
+
+func (w *wallet) debitedUpTo(p record.Position) int64 {
+	if n := w.upTo(p); n > 0 {
+		return w.debited[n-1]
+	}
+	return 0
+}
+
 func (c *checker) openings(requests []*record.Event) {
 	created := map[uint64]uint64{} // By a call's first wallet: calls share all their wallets or none.
 	for _, e := range requests {
-		if e.Op != record.OpOpen || e.Result == record.Denied {
+		if e.Op != record.OpOpen || e.Result == record.Denied || len(e.Wallets) == 0 {
 			continue
 		}
 		for _, id := range e.Wallets {
@@ -69,7 +86,7 @@ func (c *checker) openings(requests []*record.Event) {
 		c.require(Opening, created[e.Wallets[0]] <= uint64(len(e.Wallets)), e, "created twice")
 	}
 	for _, e := range requests {
-		if e.Op == record.OpOpen && e.Detail == "OTHER_TERMS" {
+		if e.Op == record.OpOpen && e.Detail == "OTHER_TERMS" && e.Names == nil {
 			terms := c.wallet(e.Wallet).terms
 			c.require(Opening, terms != record.Terms{} && terms != e.Terms, e, terms)
 		}
@@ -103,11 +120,7 @@ func (c *checker) replay(closing *record.Event) {
 		clear(sums)
 		for _, leg := range commit.Postings() {
 			w := c.wallet(leg.Wallet)
-			after := w.terms.Opening + leg.Change
-			if len(w.lines) > 0 {
-				after = w.lines[len(w.lines)-1].BalanceAfter + leg.Change
-			}
-			w.lines = append(w.lines, record.Line{Position: last, Change: leg.Change, BalanceAfter: after})
+			w.post(last, leg.Change)
 			w.seen(commit.TS, e)
 			sums[w.terms.Currency] += leg.Change
 		}

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"meridian/checkers/audit/record"
 )
+
+const longestHold = int64(7 * time.Second) // In the load, with its replacements.
 
 // afterLoss judges a record with a write-off that lost transfers. The journal then no longer gives the
 // balances, so the postings are taken as a second claim. Only what was decided during the loss is let off.
@@ -60,17 +63,62 @@ func (c *checker) afterLoss(loss, closing *record.Event, requests []*record.Even
 		}
 	}
 	c.feedsAfterLoss(requests, journal)
+	c.rulesAfterLoss(loss, closing, requests)
+	c.namesAfterLoss(loss, requests)
+	for _, e := range requests {
+		if e.Op == record.OpFind && e.Result == record.OK && loss.End < e.Start {
+			c.foundCommits(e)
+		}
+	}
 }
 
-// post gives each identity's postings. A wallet that only plain transfers have named must stay within its limit.
+// rulesAfterLoss judges the plain transfers that were first sent after the loss, by the postings and the terms that
+// are left. It leaves out the wallets that have had holds, since only their groups know what those still reserve.
+func (c *checker) rulesAfterLoss(loss, closing *record.Event, requests []*record.Event) {
+	c.journal = closing.Commits
+	for _, commit := range c.journal {
+		c.amend(commit)
+	}
+	hasHolds := map[uint64]bool{}
+	for _, e := range requests {
+		if e.Op == record.OpTransfer && e.Transfer.Does().Kind == record.Hold {
+			for _, leg := range e.Transfer.Legs {
+				hasHolds[leg.Wallet] = true
+			}
+		}
+	}
+	for _, s := range c.stories {
+		i := slices.IndexFunc(s.tries, func(e *record.Event) bool { return e.Result.IsOutcome() })
+		if i < 0 || slices.ContainsFunc(s.tries, func(e *record.Event) bool { return e.Start <= loss.End }) {
+			continue
+		}
+		e, t := s.tries[i], *content(s.tries[i])
+		if t.Operation != nil || slices.ContainsFunc(t.Legs, func(leg record.Leg) bool { return hasHolds[leg.Wallet] || c.wallet(leg.Wallet).terms.Currency == "" }) {
+			continue
+		}
+		if e.Result == record.Declined {
+			c.justified(e)
+			continue
+		}
+		t.Low-- // The place just before its own postings.
+		obstacles := c.obstacles(&t, e.TS)
+		c.require(Caps, len(obstacles) == 0, e, obstacles)
+	}
+}
+
+// post gives each identity's postings. A wallet whose overdraft was never changed must stay within it, but for a
+// privileged debit, and for a capture by as much as those have taken while its hold can have been open.
 func (c *checker) post(postings *record.Event, requests []*record.Event) map[record.Identity]map[uint64]int64 {
 	posted, mayPass := map[record.Identity]map[uint64]int64{}, map[record.Identity]bool{}
-	amended := map[uint64]bool{}
+	isCapture := map[record.Identity]bool{}
+	amended, lines := map[uint64]bool{}, map[uint64][]record.Line{}
 	for _, e := range requests {
 		if e.Op == record.OpTransfer && e.Transfer.Does().Privileged {
 			mayPass[e.Transfer.Identity] = true
 		} else if e.Op == record.OpTransfer && e.Transfer.Does().Kind == record.SetLimit {
 			amended[e.Transfer.Owner] = true
+		} else if e.Op == record.OpTransfer && e.Transfer.Does().Kind == record.Capture {
+			isCapture[e.Transfer.Identity] = true
 		}
 	}
 	for i, line := range postings.Lines {
@@ -81,15 +129,20 @@ func (c *checker) post(postings *record.Event, requests []*record.Event) map[rec
 		_, isRepeat := posted[line.Identity][id]
 		c.require(Once, !isRepeat, nil, []any{"posted twice to", id, line})
 		posted[line.Identity][id] = line.Change
-		c.wallet(id).lines = append(c.wallet(id).lines, line)
+		lines[id] = append(lines[id], line)
 	}
-	for id, w := range c.wallets {
-		slices.SortFunc(w.lines, func(a, b record.Line) int { return a.Compare(b.Position) })
-		balance := w.terms.Opening
-		for i, line := range w.lines {
-			balance += line.Change
-			if w.lines[i].BalanceAfter = balance; line.Change < 0 && w.terms.Currency != "" && !amended[id] && !mayPass[line.Identity] {
-				c.require(Limit, balance >= -w.terms.Limit, nil, []any{id, w.lines[i]})
+	for id, lines := range lines {
+		slices.SortFunc(lines, func(a, b record.Line) int { return a.Compare(b.Position) })
+		w := c.wallet(id)
+		for i, line := range lines {
+			if w.post(line.Position, line.Change); line.Change < 0 && w.terms.Currency != "" && !amended[id] && !mayPass[line.Identity] {
+				least := -w.terms.Limit
+				for j := w.upTo(record.EndOf(line.TS - longestHold)); isCapture[line.Identity] && j < i; j++ {
+					if mayPass[lines[j].Identity] {
+						least += min(0, lines[j].Change)
+					}
+				}
+				c.require(Limit, w.lines[i].BalanceAfter >= least, nil, []any{id, w.lines[i]})
 			}
 		}
 	}

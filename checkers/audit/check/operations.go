@@ -36,7 +36,8 @@ type original struct {
 	record.Commit
 	expiry int64
 	// What captures or refunds may still post to each wallet. Nil once a hold is settled.
-	left history[amounts]
+	left  history[amounts]
+	draws []record.Commit // Those that have named it.
 }
 
 func (o *original) leftAt(p record.Position) amounts { left, _ := o.left.at(p); return left }
@@ -109,7 +110,7 @@ type obstacle struct {
 }
 
 // The rule that a commit breaks by passing each.
-var passed = map[string]Rule{"FUNDS": Limit, "FROZEN": Freezes, "CLOSED": Freezes, "NOT_EMPTY": Freezes,
+var passed = map[string]Rule{"FUNDS": Limit, "CAP": Caps, "LIMIT": Caps, "FROZEN": Freezes, "CLOSED": Freezes, "NOT_EMPTY": Freezes,
 	"DEADLINE": Bounds, "EXPIRED": Bounds, "SETTLED": Exceeds, "EXCEEDED": Exceeds}
 
 // obstacles are all the rules that t meets at a timestamp. A commit may have none, and a decline must name one.
@@ -123,19 +124,23 @@ func (c *checker) obstacles(t *record.Transfer, ts int64) (all []obstacle) {
 	op, p, termsAt := t.Does(), record.Position{TS: ts, Identity: t.Identity}, record.EndOf(ts-1)
 	meets(op.ValidUntil != 0 && ts > op.ValidUntil, "DEADLINE", 0)
 	meets(op.ExpiresAt != 0 && ts > op.ExpiresAt, "EXPIRED", 0)
-	if op.Kind == record.SetLimit || op.Kind == record.SetStatus {
+	if op.Kind.Amends() {
 		w := c.wallet(t.Owner)
 		meets(w.state(p).Status == record.Closed, "CLOSED", t.Owner)
 		meets(op.Status == record.Closed && (w.balance(p) != 0 || w.state(p).Held != 0), "NOT_EMPTY", t.Owner)
 	}
+	var reserved amounts // A debit needs funds only for what it adds to this.
 	if op.Original != (record.Identity{}) {
 		o := c.original(op.Original)
 		left := o.leftAt(p)
+		if op.Kind != record.Pay {
+			reserved = left
+		}
 		meets(op.Kind != record.Pay && ts > o.expiry, "EXPIRED", 0)
 		meets(left == nil, "SETTLED", 0)
 		for _, leg := range t.Legs {
 			most := left[leg.Wallet]
-			meets(leg.Change < min(0, most) || op.Kind == record.Pay && leg.Change > max(0, most), "EXCEEDED", 0)
+			meets(op.Kind != record.Hold && !op.AllowTip && leg.Change < min(0, most) || op.Kind == record.Pay && leg.Change > max(0, most), "EXCEEDED", 0)
 		}
 	}
 	for _, leg := range c.legsOf(t, p) {
@@ -145,9 +150,18 @@ func (c *checker) obstacles(t *record.Transfer, ts int64) (all []obstacle) {
 		if op.Privileged {
 			continue
 		}
-		meets(leg.Change != 0 && terms.Status == record.Frozen || leg.Change < 0 && terms.Status == record.DebitsFrozen ||
-			leg.Change > 0 && terms.Status == record.CreditsFrozen, "FROZEN", leg.Wallet)
-		meets(leg.Change < 0 && op.Kind != record.Capture && w.balance(p)-w.state(p).Held+leg.Change < -terms.Limit, "FUNDS", leg.Wallet)
+		pays, isPaid := leg.Change < 0, leg.Change > 0
+		if op.Kind == record.Hold && leg.Change == 0 {
+			pays, isPaid = leg.Wallet == t.Owner, leg.Wallet != t.Owner
+		}
+		meets((pays || isPaid) && terms.Status == record.Frozen || pays && terms.Status == record.DebitsFrozen ||
+			isPaid && terms.Status == record.CreditsFrozen, "FROZEN", leg.Wallet)
+		if added := reserved[leg.Wallet] - leg.Change; pays && added > 0 && (op.Kind != record.Capture || op.AllowTip) {
+			held := w.state(p).Held + added
+			meets(w.balance(p)-held < -terms.Limit, "FUNDS", leg.Wallet)
+			meets(terms.Window != 0 && held+w.debitedUpTo(p)-w.debitedUpTo(record.EndOf(ts-terms.Window)) > terms.DebitLimit, "LIMIT", leg.Wallet)
+		}
+		meets(isPaid && op.Kind != record.Hold && terms.IsCapped && w.balance(p)+leg.Change > terms.Cap, "CAP", leg.Wallet)
 	}
 	return all
 }
@@ -175,6 +189,10 @@ func (c *checker) admit(commit record.Commit, e *record.Event) {
 		}
 	}
 	judge(Limit, true)
+	judge(Caps, slices.ContainsFunc(commit.Postings(), func(leg record.Leg) bool {
+		terms := c.wallet(leg.Wallet).state(record.EndOf(commit.TS - 1))
+		return terms.IsCapped || terms.Window != 0
+	}))
 	judge(Freezes, true)
 	if commit.Operation == nil {
 		return
@@ -183,12 +201,14 @@ func (c *checker) admit(commit record.Commit, e *record.Event) {
 	judge(Exceeds, op.Original != record.Identity{})
 
 	legs := c.legsOf(commit.Transfer, p)
-	switch op.Kind {
-	case record.SetLimit:
-		c.wallet(commit.Owner).change(p, func(s *record.State) { s.Limit = op.Limit })
-	case record.SetStatus:
-		c.wallet(commit.Owner).change(p, func(s *record.State) { s.Status = op.Status })
-	case record.Hold:
+	c.amend(commit)
+	held := amounts{}
+	for _, leg := range commit.Posted {
+		before := c.wallet(leg.Wallet).state(p).Held
+		defer func() { held[leg.Wallet] = c.wallet(leg.Wallet).state(p).Held - before }()
+	}
+	c.story(commit.Identity).held = held
+	if op.Kind == record.Hold {
 		hold := c.original(commit.Identity)
 		for _, leg := range debits(legs) {
 			c.wallet(leg.Wallet).holds = append(c.wallet(leg.Wallet).holds, hold)
@@ -212,7 +232,27 @@ func (c *checker) admit(commit record.Commit, e *record.Event) {
 			c.rehold(p, before, after)
 		}
 		o.left.set(p, after)
+		o.draws = append(o.draws, commit)
 	}
+}
+
+func (c *checker) amend(commit record.Commit) {
+	op := commit.Does()
+	if !op.Kind.Amends() {
+		return
+	}
+	c.wallet(commit.Owner).change(commit.Position(), func(s *record.State) {
+		switch op.Kind {
+		case record.SetLimit:
+			s.Limit = op.Limit
+		case record.SetStatus:
+			s.Status = op.Status
+		case record.SetCap, record.RemoveCap:
+			s.IsCapped, s.Cap = op.Kind == record.SetCap, op.Limit
+		case record.SetDebitLimit, record.RemoveDebitLimit:
+			s.DebitLimit, s.Window = op.Limit, op.Window
+		}
+	})
 }
 
 func moved(legs []record.Leg) amounts {
@@ -257,7 +297,13 @@ func (c *checker) closeCalls(outcome *record.Event) {
 	const near = int64(time.Millisecond)
 	t := content(outcome)
 	if t.Operation != nil {
-		c.reached["operations: "+string(t.Operation.Kind)+" "+string(outcome.Result)]++
+		kind := string(t.Operation.Kind)
+		if t.Operation.AllowTip {
+			kind = "capture with a tip"
+		} else if t.Operation.Kind == record.Hold && t.Operation.Original.Owner != 0 {
+			kind = "replacement"
+		}
+		c.reached["operations: "+kind+" "+string(outcome.Result)]++
 		if bound := c.bound(t); bound-near < outcome.TS && outcome.TS < bound+near {
 			c.reached["within 1 ms of their expiry or deadline, and "+string(outcome.Result)]++
 		}

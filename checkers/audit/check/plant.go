@@ -63,7 +63,7 @@ func plants(events []*record.Event) []plant {
 	prompt := func(e *record.Event) bool {
 		return is(record.OpLookup, record.Confirmed)(e) && told[e.Transfer.Identity] < e.Start && e.Start < told[e.Transfer.Identity]+promptly
 	}
-	return slices.Concat(operationPlants(closing, triedOnce), feedPlants(), []plant{
+	return slices.Concat(operationPlants(closing, triedOnce), feedPlants(), featurePlants(closing, triedOnce), []plant{
 		{NotEarly, "in a step, a stamp is 10 ms early", inStep, func(e *record.Event) { e.Start = e.TS + second/100 }},
 		{NotLate, "in a step, a reply is 10 ms early", inStep, func(e *record.Event) { e.End = e.TS - second/100 }},
 		{Ordered, "in a step, a stamp is below an earlier one", inStep, func(e *record.Event) { e.Start, e.End = e.Start+second, e.End+second }},
@@ -123,8 +123,8 @@ func plants(events []*record.Event) []plant {
 }
 
 // Plant shows that every rule can fail, and says whether each falsehood was caught. The record must
-// have the episodes too-uncertain, long-partition, reference-killed and sources-step,
-// and must not already break the rules.
+// have the episodes too-uncertain, long-partition, reference-killed and sources-step, and -outputs.
+// It must not already break the rules.
 func Plant(events []*record.Event, out io.Writer) bool {
 	clean := Check(events)
 	events = slices.Concat(events[len(events)/2:], events[:len(events)/2])
@@ -137,9 +137,12 @@ func Plant(events []*record.Event, out io.Writer) bool {
 			if i := slices.IndexFunc(events, p.fits); i >= 0 && !clean.Broke(p.rule) {
 				events, spoilt := slices.Clone(events), *events[i]
 				p.spoil(&spoilt)
-				if events[i] = &spoilt; spoilt.Op != record.OpFeed {
+				if events[i] = &spoilt; spoilt.Op != record.OpFeed && p.rule != Finds {
 					// The feed is a third of the work.
 					events = slices.DeleteFunc(events, func(e *record.Event) bool { return e.Op == record.OpFeed })
+				}
+				if p.rule != Outputs {
+					events = slices.DeleteFunc(events, func(e *record.Event) bool { return e.Op == record.OpWebhook || e.Op == record.OpExport })
 				}
 				if Check(events).Broke(p.rule) {
 					verdicts[n] = "caught"

@@ -35,6 +35,10 @@ func (c *checker) request(e *record.Event) {
 	case record.OpSettled:
 		c.snapshot(e)
 		c.settled(e)
+	case record.OpLookup:
+		c.remainder(e)
+	case record.OpFind, record.OpNames:
+		c.snapshot(e)
 	case record.OpHolds:
 		c.snapshot(e)
 		c.holds(e)
@@ -44,6 +48,7 @@ func (c *checker) request(e *record.Event) {
 		from := w.upTo(e.After)
 		want := w.lines[from:max(from, w.upTo(record.EndOf(e.TS)))]
 		rows(c, e, e.Lines, want, func(a, b record.Line) bool { return a == b })
+		c.details(e)
 	case record.OpJournal:
 		c.snapshot(e)
 		from := c.commitsUpTo(e.After)

@@ -15,6 +15,7 @@ type story struct {
 	commit              *record.Event // From the closing journal.
 	outcome             *record.Event
 	original            *original // If it is a hold, or has refunds.
+	held                amounts   // How much more its commit holds of each wallet.
 }
 
 func (c *checker) story(identity record.Identity) *story {
@@ -105,9 +106,13 @@ func (c *checker) outcome(s *story, outcome *record.Event) {
 	c.minority(s, first)
 	c.closeCalls(outcome)
 	if outcome.Result == record.Declined && c.hasOriginal(outcome) {
-		obstacles := c.obstacles(t, outcome.TS)
-		c.require(Justified, slices.ContainsFunc(obstacles, func(o obstacle) bool {
-			return o.Reason == outcome.Detail && (o.Wallet == 0 || o.Wallet == outcome.Wallet)
-		}), outcome, obstacles)
+		c.justified(outcome)
 	}
+}
+
+func (c *checker) justified(decline *record.Event) {
+	obstacles := c.obstacles(content(decline), decline.TS)
+	c.require(Justified, slices.ContainsFunc(obstacles, func(o obstacle) bool {
+		return o.Reason == decline.Detail && (o.Wallet == 0 || o.Wallet == decline.Wallet)
+	}), decline, obstacles)
 }

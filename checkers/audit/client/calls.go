@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,7 +44,7 @@ func NeedsOperator(e record.Event) bool {
 		return e.Op == record.OpOpen
 	}
 	op := e.Transfer.Does()
-	return op.Privileged || op.Kind == record.SetLimit || op.Kind == record.SetStatus
+	return op.Privileged || op.Kind.Amends()
 }
 
 // TryAs records the request with its answer, and returns the same.
@@ -100,9 +101,11 @@ func (c call) send() {
 		}
 	case record.OpOpen:
 		request := &pb.OpenWalletsRequest{Currency: e.Terms.Currency, OpeningBalance: e.Terms.Opening,
-			OverdraftLimit: e.Terms.Limit, Wallets: e.Wallets}
+			OverdraftLimit: e.Terms.Limit, Wallets: e.Wallets, Names: e.Names, Class: e.Class}
 		if r := new(pb.OpenWalletsReply); c.unary(ledger+"OpenWallets", request, r) {
-			e.TS, e.Count = r.Timestamp, r.Created
+			if e.TS, e.Count = r.Timestamp, r.Created; e.Names != nil {
+				e.Wallets = r.Wallets
+			}
 		}
 	case record.OpTransfer:
 		plain := toWire(e.Transfer)
@@ -134,14 +137,25 @@ func (c call) send() {
 		}
 	case record.OpHolds:
 		c.holds(at)
+	case record.OpFind:
+		c.find(at)
+	case record.OpResolve:
+		if r := new(pb.NamesReply); c.unary(ledger+"Resolve", &pb.ResolveRequest{Names: e.Names, Wallets: e.Wallets, Seen: e.Seen}, r) {
+			e.Named = named(r.Wallets)
+		}
+	case record.OpNames:
+		c.names(at)
 	case record.OpAdmin:
 		// It names no group, so it would change nothing if it were let through.
 		c.unary(admin+"Release", &pb.ReleaseRequest{}, &pb.ReleaseReply{})
 	case record.OpStatement:
-		request := &pb.StatementRequest{Wallet: e.Wallets[0], Period: period(e.After, at), Seen: e.Seen}
+		request := &pb.StatementRequest{Wallet: e.Wallets[0], Period: period(e.After, at), Seen: e.Seen, WithReferences: e.Detailed}
 		long(c, "Statement", request, func(part *pb.StatementPart) {
 			for _, line := range part.Lines {
 				e.Lines = append(e.Lines, record.Line{Position: position(line.Position), Change: line.Change, BalanceAfter: line.BalanceAfter})
+				if e.Detailed {
+					e.Details = append(e.Details, detailsOf(line))
+				}
 			}
 		})
 	case record.OpJournal:
@@ -175,7 +189,7 @@ func (c call) send() {
 
 func (c call) lookup() {
 	e, r := c.e, new(pb.LookupReply)
-	if !c.unary(ledger+"Lookup", &pb.LookupRequest{Owner: e.Transfer.Owner, Id: id(e.Transfer.Identity), Seen: e.Seen}, r) {
+	if !c.unary(ledger+"Lookup", &pb.LookupRequest{Owner: e.Transfer.Owner, Id: id(e.Transfer.Identity), Seen: e.Seen, WithRemainder: e.Detailed}, r) {
 		return
 	}
 	switch r.State {
@@ -185,11 +199,16 @@ func (c call) lookup() {
 		e.Result = record.Pending
 	default:
 		e.Found, _ = requestOf(r.Transfer, r.Operation)
+		e.Remainder = remainderOf(e.Transfer.Owner, r.Remainder)
 		setOutcome(e, r.Outcome)
 	}
 }
 
 func (c call) unary(method string, request, reply proto.Message) bool {
+	if path := paths[strings.TrimPrefix(method, ledger)]; c.e.HTTP && path != "" {
+		return c.overHTTP(path, request, reply)
+	}
+	c.e.HTTP = false
 	var trailer metadata.MD
 	err := c.conn.Invoke(c.ctx, method, request, reply, grpc.Trailer(&trailer))
 	if err != nil {
@@ -292,7 +311,7 @@ func period(after record.Position, until *pb.ReadAt) *pb.Period {
 
 // toWire spells a transfer anew each time: legs in any order, and a default owner named or not.
 func toWire(t *record.Transfer) *pb.Transfer {
-	wire := &pb.Transfer{Id: id(t.Identity), Currency: t.Currency, Reference: t.Reference}
+	wire := &pb.Transfer{Id: id(t.Identity), Currency: t.Currency, Reference: t.Reference, Keys: shuffled(t.Keys), Metadata: t.Metadata}
 	for _, i := range rand.Perm(len(t.Legs)) {
 		wire.Legs = append(wire.Legs, &pb.Leg{Wallet: t.Legs[i].Wallet, Change: t.Legs[i].Change})
 	}
@@ -313,7 +332,8 @@ func DefaultOwner(legs []record.Leg) (owner uint64) {
 }
 
 func fromWire(wire *pb.Transfer) *record.Transfer {
-	t := &record.Transfer{Identity: identity(wire.GetOwner(), wire.GetId()), Currency: wire.GetCurrency(), Reference: wire.GetReference()}
+	t := &record.Transfer{Identity: identity(wire.GetOwner(), wire.GetId()), Currency: wire.GetCurrency(), Reference: wire.GetReference(),
+		Keys: slices.Sorted(slices.Values(wire.GetKeys())), Metadata: wire.GetMetadata()}
 	for _, leg := range wire.GetLegs() {
 		t.Legs = append(t.Legs, record.Leg{Wallet: leg.Wallet, Change: leg.Change})
 	}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -57,6 +58,7 @@ type Cluster struct {
 	shape  File
 	tls    atomic.Pointer[tls.Config]
 	tokens map[Role]string
+	web    *http.Client
 
 	Seen Seen
 
@@ -84,7 +86,7 @@ func Connect(path string, out *record.Writer) (*Cluster, error) {
 	for _, role := range []Role{Auditor, Payer, Operator} {
 		c.tokens[role] = strings.TrimSpace(string(read(file.Secrets, string(role)+".token")))
 	}
-	c.shape = file
+	c.shape, c.web = file, c.webClient()
 	if err = cmp.Or(err, c.ReadAuthorities()); err != nil {
 		return nil, err
 	}
@@ -194,6 +196,9 @@ func (c *Cluster) NoteLoss(from, to int64, named []record.Commit) {
 func (c *Cluster) NoteReached(what string, count uint64) {
 	c.out.Add(&record.Event{Op: record.OpReached, Detail: what, Count: count})
 }
+
+// Add records what a command gave.
+func (c *Cluster) Add(e *record.Event) { c.out.Add(e) }
 
 // Broken records a violation that needs no checker to see.
 func (c *Cluster) Broken(node, format string, args ...any) {

@@ -134,7 +134,7 @@ func addTo(batch *pb.Batch, tag uint64, e *record.Event) {
 		c.AtKinds, c.AtNanos = append(c.AtKinds, pb.ReadAt_Kind(e.At)), append(c.AtNanos, e.Nanos)
 		return
 	}
-	if e.Transfer.Operation != nil {
+	if t := e.Transfer; t.Operation != nil || len(t.Keys)+len(t.Metadata) > 0 {
 		batch.Operations = append(batch.Operations, &pb.BatchedOperation{Tag: tag, Operation: operationToWire(e.Transfer, e.Seen)})
 		return
 	}

@@ -99,12 +99,17 @@ func (f *Consumer) read(n *Node) {
 func itemOf(event *pb.Event) record.Item {
 	item := record.Item{Place: event.Timestamp}
 	if decided := event.GetDecided(); decided != nil {
-		item.Decided = &record.Event{Op: record.OpFeed}
-		item.Decided.Found, item.Decided.Posted = requestOf(decided.Transfer, decided.Operation)
-		setOutcome(item.Decided, decided.Outcome)
+		item.Decided = decidedOf(record.OpFeed, decided)
 	} else if opened := event.GetOpened(); opened != nil {
 		terms := record.Terms{Currency: event.Currency, Opening: opened.OpeningBalance, Limit: opened.OverdraftLimit}
-		item.Opened = &record.Event{Op: record.OpFeed, Wallets: opened.Wallets, Terms: terms}
+		item.Opened = &record.Event{Op: record.OpFeed, Wallets: opened.Wallets, Terms: terms, Named: named(opened.Names)}
 	}
 	return item
+}
+
+func decidedOf(op record.Op, decided *pb.Event_Decided) *record.Event {
+	e := &record.Event{Op: op}
+	e.Found, e.Posted = requestOf(decided.Transfer, decided.Operation)
+	setOutcome(e, decided.Outcome)
+	return e
 }

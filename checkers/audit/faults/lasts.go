@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"log"
-	"math/big"
 	"os/exec"
 	"slices"
 	"strconv"
 
+	"meridian/checkers/audit/client"
 	"meridian/checkers/audit/record"
 )
 
@@ -57,9 +57,8 @@ func (s *scene) namedHalfApplied() (named []record.Commit) {
 	for _, it := range report.HalfApplied {
 		owner, err := strconv.ParseUint(it.Owner.String(), 10, 64)
 		must(err)
-		id, _ := new(big.Int).SetString(it.ID.String(), 10)
-		high, low := new(big.Int).DivMod(id, new(big.Int).Lsh(big.NewInt(1), 64), new(big.Int))
-		named = append(named, record.Commit{Transfer: &record.Transfer{Identity: record.Identity{Owner: owner, High: high.Uint64(), Low: low.Uint64()}}})
+		high, low := client.Halves(it.ID.String(), 10)
+		named = append(named, record.Commit{Transfer: &record.Transfer{Identity: record.Identity{Owner: owner, High: high, Low: low}}})
 	}
 	return named
 }
@@ -79,6 +78,7 @@ func (s *scene) upgrade() {
 	}
 	s.start(slices.Concat(s.references, s.masters, s.nodes)...)
 	s.awaitWhole()
+	s.dials.Earlier.Store(false)
 	s.pause(2, 2)
 	a := s.nodes[slices.IndexFunc(s.nodes, func(m *member) bool { return m.Name == s.a.Name })]
 	s.kill(a)

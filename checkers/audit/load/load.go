@@ -44,6 +44,7 @@ type Dials struct {
 	Surge     atomic.Bool   // Multiplies the rate on the streams while it is set.
 	Patient   atomic.Bool   // Adds patient transfers while it is set.
 	Lossy     atomic.Bool   // A write-off has lost transfers, so "half applied" is an answer.
+	Earlier   atomic.Bool   // The release before is serving, which lacks all of features.go.
 	Favourite atomic.Uint64 // The wallet that the crowded load pays and reads. It may be counted up.
 }
 
@@ -56,6 +57,8 @@ type Load struct {
 
 	lastStamp  atomic.Int64
 	latecomers atomic.Uint64
+	newNames   atomic.Uint64
+	named      atomic.Pointer[[]uint64] // The wallets of the named cards, once they are open.
 	calls      chan struct{}
 	underWay   sync.WaitGroup
 
@@ -86,6 +89,22 @@ func New(cluster *client.Cluster, rates Rates) (*Load, error) {
 	l.lastStamp.Store(l.founded + 1)
 	l.transfer(false)
 	return l, nil
+}
+
+// Inherit takes up the transfers of an earlier run on this ledger that had an outcome, to resend them and look them up.
+func (l *Load) Inherit(earlier []*record.Event) {
+	for _, e := range earlier {
+		if e.Op == record.OpTransfer && e.Result.IsOutcome() {
+			i := l.intend(e.Transfer, false)
+			i.final.Store(true)
+			i.declined.Store(e.Result == record.Declined)
+			l.founded = min(l.founded, e.TS)
+		} else if e.Op == record.OpLoss {
+			l.Lossy.Store(true)
+		} else if e.Op == record.OpOpen && e.Expect == "" && e.Terms.Currency == "USD" {
+			l.latecomers.Store(max(l.latecomers.Load(), e.Wallets[0]+1-lateFirst))
+		}
+	}
 }
 
 func (l *Load) hotShare() float64 {
@@ -130,6 +149,7 @@ func (l *Load) Run(ctx context.Context) {
 	every(4, false, func() { l.send(l.newPeriod(record.OpJournal, 40*time.Millisecond), false, l.resume) })
 	every(racesPerSecond, false, l.race)
 	every(30, false, l.readCards)
+	senders.Go(func() { l.runFeatures(ctx, every) })
 	every(50, false, l.readSettled)
 	every(4, false, l.audit)
 	every(2, false, l.auditTogether)
@@ -165,6 +185,7 @@ func (l *Load) sendTo(node *client.Node, e record.Event, streamed bool, done fun
 	if !node.Connected() {
 		return
 	}
+	l.embellish(&e, streamed)
 	l.underWay.Add(1)
 	finish := func(answer *record.Event) {
 		if answer != nil && done != nil {
@@ -224,6 +245,7 @@ func (l *Load) transfer(streamed bool) { l.offer(l.newTransfer(), streamed, fals
 
 // offer sends a new transfer, at times racing a copy or a rival through another node.
 func (l *Load) offer(t *record.Transfer, streamed, aimed bool) {
+	l.label(t)
 	first := l.intend(t, aimed)
 	l.try(first, streamed, 2)
 	if chance(0.05) {
@@ -328,12 +350,16 @@ func (l *Load) openLatecomer() {
 	wallet := lateFirst + l.latecomers.Add(1) - 1
 	for range 2 {
 		terms := record.Terms{Currency: "USD", Opening: 100 + rand.N[int64](2)}
-		open := record.Event{Op: record.OpOpen, Wallets: []uint64{wallet}, Terms: terms}
-		l.mutex.Lock()
-		l.opens = append(l.opens, open)
-		l.mutex.Unlock()
-		l.send(open, false, nil)
+		l.open(record.Event{Op: record.OpOpen, Wallets: []uint64{wallet}, Terms: terms})
 	}
+}
+
+// open makes one try, and leaves the rest to Settle.
+func (l *Load) open(e record.Event) {
+	l.mutex.Lock()
+	l.opens = append(l.opens, e)
+	l.mutex.Unlock()
+	l.send(e, false, nil)
 }
 
 // misbehave sends something that must be turned away and leave no trace.

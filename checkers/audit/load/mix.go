@@ -135,6 +135,8 @@ func clone(t *record.Transfer) *record.Transfer {
 func rival(t *record.Transfer) *record.Transfer {
 	other := clone(t)
 	switch kind := rand.N(4); {
+	case kind == 0 && len(t.Keys) > 0:
+		other.Keys = t.Keys[1:]
 	case kind == 0:
 		other.Reference += "!"
 	case t.Operation != nil:

@@ -62,12 +62,17 @@ type race struct {
 	amount           int64
 }
 
-func (l *Load) race() {
-	w := distinct(3, card)
-	r := race{l, l.cluster.Now() + int64(20*time.Millisecond+rand.N(300*time.Millisecond)), w[0], w[1], w[2], 10 + rand.N[int64](50)}
-	kinds := []func(){r.expiry, r.expiry, r.settlement, r.settlement, r.freeze, r.freeze, r.limit, r.close, r.deadline, r.deadline, r.refunds, r.exchange}
-	kinds[rand.N(len(kinds))]()
+func (l *Load) newRace(wallet func() uint64) race {
+	w := distinct(3, wallet)
+	return race{l, l.cluster.Now() + int64(20*time.Millisecond+rand.N(300*time.Millisecond)), w[0], w[1], w[2], 10 + rand.N[int64](50)}
 }
+
+func (l *Load) race() {
+	r := l.newRace(card)
+	oneOf(r.expiry, r.expiry, r.settlement, r.settlement, r.freeze, r.freeze, r.limit, r.close, r.deadline, r.deadline, r.refunds, r.exchange)()
+}
+
+func oneOf[T any](choices ...T) T { return choices[rand.N(len(choices))] }
 
 // after does something once the instant is so long past.
 func (r race) after(delay time.Duration, do func()) {

@@ -49,6 +49,11 @@ func (l *Load) settleLedger() error {
 	if err := l.resend(again); err != nil {
 		return err
 	}
+	if !l.Earlier.Load() {
+		if _, err := l.insist(record.Event{Op: record.OpNames}, nil); err != nil {
+			return err
+		}
+	}
 	if _, err := l.insist(record.Event{Op: record.OpJournal, Closing: true}, nil); err != nil {
 		return err
 	}
@@ -81,7 +86,9 @@ func (l *Load) resend(open []*intent) error {
 		l.underWay.Wait()
 		for _, i := range round {
 			// A latecomer that nobody came to open makes its transfers invalid for good.
-			unopened := func(leg record.Leg) bool { return leg.Wallet >= lateFirst+l.latecomers.Load() }
+			unopened := func(leg record.Leg) bool {
+				return leg.Wallet >= lateFirst+l.latecomers.Load() && leg.Wallet < 2*lateFirst
+			}
 			if i.final.Load() || i.orphaned.Load() || slices.ContainsFunc(i.Legs, unopened) {
 				progress = time.Now()
 			} else {

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"slices"
 )
@@ -30,6 +31,11 @@ const (
 	OpHolds     Op = "holds"
 	OpPostings  Op = "postings" // All of them, in Wallets and Lines.
 	OpFeed      Op = "feed"     // One part. Count numbers those of each consumer.
+	OpFind      Op = "find"     // All pages, in Items.
+	OpResolve   Op = "resolve"
+	OpNames     Op = "names"   // All pages.
+	OpWebhook   Op = "webhook" // The events of one delivery that had not come before. Count numbers them.
+	OpExport    Op = "export"  // The rows, in Commits.
 	// The rest are not requests.
 	OpFault     Op = "fault"     // Detail names an episode.
 	OpUncertain Op = "uncertain" // Node's error bound was over 10 ms from Start to End.
@@ -88,14 +94,20 @@ type Leg struct {
 type Transfer struct {
 	Identity
 	Legs      []Leg
-	Currency  string     `json:",omitzero"`
-	Reference string     `json:",omitzero"`
-	Operation *Operation `json:",omitzero"`
+	Currency  string            `json:",omitzero"`
+	Reference string            `json:",omitzero"`
+	Operation *Operation        `json:",omitzero"`
+	Keys      []string          `json:",omitzero"` // Sorted.
+	Metadata  map[string]string `json:",omitzero"`
 }
 
 func (t *Transfer) Same(other *Transfer) bool {
 	return t.Identity == other.Identity && t.Currency == other.Currency &&
-		t.Reference == other.Reference && slices.Equal(t.Legs, other.Legs) && t.Does() == other.Does()
+		t.Reference == other.Reference && slices.Equal(t.Legs, other.Legs) && t.Does() == other.Does() && t.SameLabels(other)
+}
+
+func (t *Transfer) SameLabels(other *Transfer) bool {
+	return slices.Equal(t.Keys, other.Keys) && maps.Equal(t.Metadata, other.Metadata)
 }
 
 type Position struct {
@@ -153,6 +165,7 @@ type Event struct {
 	Op         Op
 	Node       string `json:",omitzero"`
 	Streamed   bool   `json:",omitzero"`
+	HTTP       bool   `json:",omitzero"`
 	Start, End int64
 
 	// The request.
@@ -165,6 +178,11 @@ type Event struct {
 	After                 Position  `json:",omitzero"`
 	Listing               bool      `json:",omitzero"`
 	Partition, Partitions uint32    `json:",omitzero"`
+	Key                   string    `json:",omitzero"`
+	Names                 []string  `json:",omitzero"` // An opening of them has their Wallets as its answer.
+	Class                 string    `json:",omitzero"`
+	// A statement asks for details, and a lookup for what is left.
+	Detailed bool `json:",omitzero"`
 	// The transfer is sent to this node again and again, until it has an outcome.
 	Patient bool `json:",omitzero"`
 	// What must become of a request that is wrong on purpose: "denied", or an Invalid.Kind.
@@ -175,23 +193,26 @@ type Event struct {
 	Closing bool `json:",omitzero"`
 
 	// The answer.
-	Result   Result     `json:",omitzero"`
-	Detail   string     `json:",omitzero"` // The reason for a decline or a failure.
-	TS       int64      `json:",omitzero"`
-	Wallet   uint64     `json:",omitzero"` // The one that a decline or an Invalid names.
-	Earliest int64      `json:",omitzero"`
-	Latest   int64      `json:",omitzero"`
-	Count    uint64     `json:",omitzero"` // Wallets created, or the rows that `end` counts.
-	Found    *Transfer  `json:",omitzero"`
-	Posted   []Leg      `json:",omitzero"`
-	States   []State    `json:",omitzero"`
-	Doubts   []Doubt    `json:",omitzero"`
-	Holds    []OpenHold `json:",omitzero"`
-	Items    []Item     `json:",omitzero"`
-	Balances []int64    `json:",omitzero"`
-	Lines    []Line     `json:",omitzero"`
-	Commits  []Commit   `json:",omitzero"`
-	Totals   []Total    `json:",omitzero"`
+	Result    Result     `json:",omitzero"`
+	Detail    string     `json:",omitzero"` // The reason for a decline or a failure.
+	TS        int64      `json:",omitzero"`
+	Wallet    uint64     `json:",omitzero"` // The one that a decline or an Invalid names.
+	Earliest  int64      `json:",omitzero"`
+	Latest    int64      `json:",omitzero"`
+	Count     uint64     `json:",omitzero"` // Wallets created, or the rows that `end` counts.
+	Found     *Transfer  `json:",omitzero"`
+	Posted    []Leg      `json:",omitzero"`
+	States    []State    `json:",omitzero"`
+	Doubts    []Doubt    `json:",omitzero"`
+	Holds     []OpenHold `json:",omitzero"`
+	Items     []Item     `json:",omitzero"`
+	Balances  []int64    `json:",omitzero"`
+	Lines     []Line     `json:",omitzero"`
+	Commits   []Commit   `json:",omitzero"`
+	Totals    []Total    `json:",omitzero"`
+	Named     []Named    `json:",omitzero"`
+	Details   []Details  `json:",omitzero"` // One for each of the Lines.
+	Remainder *Remainder `json:",omitzero"`
 }
 
 // A Writer takes events from any goroutine. An event must not change once it is added.
