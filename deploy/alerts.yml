@@ -11,7 +11,7 @@ groups:
         labels: { severity: page, kind: stop }
         annotations:
           summary: "No node answers."
-          action: "Start the nodes with their data, and run `meridian status`."
+          action: "Start the nodes with their data, and run `meridian status`. See 'The whole cluster stopped' in the runbook."
 
       - alert: MeridianShardsWithoutLeader
         expr: >
@@ -21,7 +21,7 @@ groups:
         labels: { severity: page, kind: stop }
         annotations:
           summary: "{{ $value }} shards have no leader that can commit, so their wallets cannot pay or be paid."
-          action: "`meridian status` names the groups and what they wait for."
+          action: "`meridian status` names the groups and what they wait for. See 'Shards have no leader' in the runbook."
 
       - alert: MeridianGroupsStopped
         expr: >
@@ -32,7 +32,7 @@ groups:
         labels: { severity: page, kind: stop }
         annotations:
           summary: "{{ $value }} nodes have groups that, as they see it, take no transfers."
-          action: "`meridian status` names the groups and what they wait for. If it finds none, this node is cut off."
+          action: "`meridian status` names the groups and what they wait for. If it finds none, this node is cut off. See 'Shards have no leader' in the runbook."
 
       - alert: MeridianDiskHung
         # The average sync says nothing of one that never ends.
@@ -94,7 +94,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} does not answer. Until others stand in for it, its shards are one failure from stopping."
-          action: "Restart it, or switch it off and give its replicas to a new node with `meridian replace`."
+          action: "Restart it, or switch it off and give its replicas to a new node with `meridian replace`. See 'A node is down' in the runbook."
 
       - alert: MeridianStandIns
         expr: sum(meridian_groups_with_stand_in) > 0
@@ -102,7 +102,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $value }} groups have a stand-in for a node that is gone, and may be unable to heal a second loss."
-          action: "`meridian status` names the node. Restart it, or `meridian replace` or `drain` it."
+          action: "`meridian status` names the node. Restart it, or `meridian replace` or `drain` it. See 'A node is gone for good' in the runbook."
 
       - alert: MeridianCannotHeal
         # Not by instance, since the lead may move meanwhile.
@@ -123,7 +123,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} refuses timestamps and commits."
-          action: "`meridian status` says why: its clock, or no other machine to vouch for it."
+          action: "`meridian status` says why: its clock, or no other machine to vouch for it. See 'A node does not know the time' in the runbook."
 
       - alert: MeridianReplicasHeld
         expr: >
@@ -141,7 +141,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has heard of another start of its own replicas."
-          action: "Look for a second process of this node, such as a restored copy, and stop one of the two."
+          action: "Look for a second process of this node, such as a restored copy, and stop one of the two. See 'A node runs twice' in the runbook."
 
       - alert: MeridianReplicaDamaged
         # A repair can be over between two scrapes, and the disk is suspect all the same.
@@ -149,7 +149,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has found damaged replicas, which its peers repair."
-          action: "Its log says what it found. Keep its data folder. If it happens again, `meridian replace` the node."
+          action: "Its log says what it found. Keep its data folder. If it happens again, `meridian replace` the node. See 'A replica is damaged' in the runbook."
 
       - alert: MeridianRepairOverdue
         expr: sum without (damage) (meridian_quarantined) > 0
@@ -210,7 +210,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} nodes doubt as many masters as may safely lie."
-          action: "Mend or stop them now: one more liar could move the clock."
+          action: "Mend or stop them now: one more liar could move the clock. See 'A master is doubted' in the runbook."
 
       - alert: MeridianMasterDoubted
         expr: max by (master) (meridian_master_doubted) == 1
@@ -218,7 +218,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Nodes doubt the time master {{ $labels.master }}."
-          action: "`meridian clock` says why."
+          action: "`meridian clock` says why. See 'A master is doubted' in the runbook."
 
       - alert: MeridianClockUncertain
         expr: meridian_clock_error_bound_seconds > meridian_clock_error_limit_seconds / 2
@@ -226,7 +226,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The error bound of {{ $labels.instance }} is over half its limit, which lengthens commit-wait."
-          action: "Check the masters of its region, and the network to them."
+          action: "Check the masters of its region, and the network to them. See 'A master is doubted' in the runbook."
 
       - alert: MeridianTimeStepped
         expr: max(abs(meridian_clock_offset_seconds)) > 0.01
@@ -241,7 +241,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The clock of {{ $labels.instance }} fell below a time that had already passed."
-          action: "On all nodes at once, too many masters lie or have lost their disks, and the nodes wait until they catch up. On one, suspect that machine."
+          action: "On all nodes at once, too many masters lie or have lost their disks, and the nodes wait until they catch up. On one, suspect that machine. See 'The ledger has used a time far ahead' in the runbook."
 
       - alert: MeridianTimeFarBehind
         expr: >
@@ -258,7 +258,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The clock of {{ $labels.instance }} keeps jumping or stalling."
-          action: "Suspect its oscillator, or a hypervisor that pauses it. `meridian replace` the node."
+          action: "Suspect its oscillator, or a hypervisor that pauses it. `meridian replace` the node. See 'A node does not know the time' in the runbook."
 
       - alert: MeridianTransfersSlow
         expr: |
@@ -267,7 +267,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Transfer p99 is {{ $value | humanizeDuration }}. Across regions, add two round trips to this rule."
-          action: "The console shows commit-wait's share. If that is small, look at the disks and the lanes."
+          action: "The console shows commit-wait's share. If that is small, look at the disks and the lanes. See 'It is slow' in the runbook."
 
       - alert: MeridianRefusingRequests
         expr: rate(meridian_refused_total[2m]) + rate(meridian_requests_shed_total[2m]) > 100
@@ -275,7 +275,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second."
-          action: "If it is overloaded, run `meridian rebalance` or `meridian add-node`."
+          action: "If it is overloaded, run `meridian rebalance` or `meridian add-node`. See 'It is slow' in the runbook."
 
       - alert: MeridianCertificateExpiring
         expr: meridian_certificate_expiry_timestamp_seconds - time() < 7 * 86400
@@ -338,7 +338,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has no room to take over from a node that fails."
-          action: "Add nodes."
+          action: "Add nodes. See 'It is slow' in the runbook."
 
       - alert: MeridianLogSlow
         expr: rate(meridian_log_sync_seconds_total[5m]) / rate(meridian_log_syncs_total[5m]) > 0.01
@@ -346,4 +346,4 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "An fsync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
-          action: "Check its disk, and what else uses it."
+          action: "Check its disk, and what else uses it. See 'A disk is slow or hangs' in the runbook."

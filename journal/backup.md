@@ -69,7 +69,17 @@ A second reader found no fault in this.
 
 ## Figures
 
-[The manual](../docs/backup.md#what-it-costs) has the runs of `scripts/backup.sh` at `52a7e510`. With the backup's own process, their two pairs differ in CPU by +9% and +5%. Its restore shared the host with a second cluster under load.
+`scripts/backup.sh` measured these on release 0.3.0, which stored events 1 s sooner and read nothing back. It ran twice each, with encryption, a folder, and three nodes on one host of 32 cores. The load ran for 62 s. During the first pair, the host's other tenants took CPU from it.
+
+| `peak`, 40M wallets, 120,000/s | without | with `--follow` |
+|---|---|---|
+| Transfers' p99, ms | 43.4, 10.1 | 38.2, 10.2 |
+| Cores of the nodes | 4.96, 3.90 | 5.33, 4.04, and 0.09, 0.06 for `backup` |
+| Most that the backup was behind | | 1.2 s |
+
+A restore of 40M wallets and 100M transfers served after 67 s, in one run. The last 0.5 s before the kill were missing.
+
+Those runs were at `52a7e510`. With the backup's own process, their two pairs differ in CPU by +9% and +5%. Its restore shared the host with a second cluster under load.
 Three pairs at `e53173a8` differed by +4%, -13% and +8%, which is within the noise. The runs below are from `f3e40a8c`, where restores served after 60, 64 and 66 s.
 
 - **CPU is not settled by them.** With the backup's own process, the three pairs differ by -5%, 0% and +28%, and their means by 6%. Runs without a backup differ by half among themselves.

@@ -2,7 +2,7 @@
 
 ## The problem
 [Escrow](escrow.md) cannot decline a debit while undecided credits might cover it, so a starving debit turned
-younger credits away. The first [traces](../docs/traffic.md) showed that this was not enough: at 30,000 transfers a
+younger credits away. The first [traces](runs-of-uneven-traffic.md) showed that this was not enough: at 30,000 transfers a
 second `near-zero` had a p99 of 66 ms, `bank` 90 and `split-bills` 478.
 
 ## The obvious fix made it far worse

@@ -90,7 +90,7 @@ per core-second, but only for 8 s:** three runs of 45 s at that rate had a p99 o
 [one series](#against-earlier-versions), though it missed it at 700,000/s in the next.
 
 The goal of 1,000,000/s is not reached, and a busy host holds less. [Many machines](#many-machines) meet
-their targets, but not in every run. [traffic.md](../docs/traffic.md) has 34 uneven workloads, three of which miss 25 ms.
+their targets, but not in every run. [The suite of traces](runs-of-uneven-traffic.md) has 34 uneven workloads, three of which miss 25 ms.
 
 ## How it was measured
 
@@ -152,7 +152,7 @@ The backlog of retries was still being served when the load ended. On another VM
 
 ## Latency against load
 
-![Transfer latency against the offered rate of peak](../docs/figures/load.svg)
+![Transfer latency against the offered rate of peak](figures/load.svg)
 
 | offered/s | p50 ms | p99 ms | read p99 ms | cores | per core-s | |
 |---|---|---|---|---|---|---|
@@ -187,7 +187,7 @@ None missed a request. The shorter pace costs CPU, and these runs do not show th
 
 ## Through a failure
 
-![A node killed at 10 s and started again at 18 s](../docs/figures/failover.svg)
+![A node killed at 10 s and started again at 18 s](figures/failover.svg)
 
 | fault at 120,000/s | longest wait ms | p99 of the fault's second, ms | worst second from the return on, ms |
 |---|---|---|---|
@@ -264,8 +264,8 @@ its client sends one transfer a round trip, where ours batches. [Ordinary caller
 
 ## The plots
 
-    scripts/plot.py load docs/figures/load.jsonl >docs/figures/load.svg
-    scripts/plot.py timeline docs/figures/failover.jsonl >docs/figures/failover.svg
+    scripts/plot.py load journal/figures/load.jsonl >journal/figures/load.svg
+    scripts/plot.py timeline journal/figures/failover.jsonl >journal/figures/failover.svg
 
 Those two files keep only the fields that are drawn, rounded. Where a rate was run several times, the plot has the worst run.
 `scripts/suite.sh` runs the cases and prints whole reports.

@@ -1,6 +1,6 @@
 # Spending a credit before it is decided
 
-Real figures are single runs of 3 s on a 32-core VM that was busy with builds. [docs/traffic.md](../docs/traffic.md) has quieter ones.
+Real figures are single runs of 3 s on a 32-core VM that was busy with builds. [The runs of uneven traffic](runs-of-uneven-traffic.md) have quieter ones.
 
 ## The problem
 A credit could be spent only once it was decided, so money [turned over once a commit](contention.md). Wallets that held less than

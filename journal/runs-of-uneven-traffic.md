@@ -1,6 +1,6 @@
 # Runs of uneven traffic
 
-[traffic.md](../docs/traffic.md) has the commands.
+`scripts/traces.py` writes the traces, and `scripts/trace-suite.sh` runs each on a fresh cluster.
 
 ## Measured
 
@@ -68,3 +68,32 @@ At six times the usual rate (`--rate 180000 --seconds 2 --seed 7`), `26a4fbc` ag
 The host's load matters as much as the build here: later runs of `bank` had 33 and 55 ms, and of `split-bills` 61 and 353.
 
 The replay is not the limit. `fundraiser` at 1.3M requests a second took 1.5 cores to send and record, was at most 1 ms late, and was checked in 0.4 s.
+
+## Release 0.3.0
+
+These figures predate the present [batching and admission](../docs/flow-control.md). Each trace ran once for 3 s on a 32-core VM, most at 10,000 to 60,000 transfers a second.
+None missed a request or broke a promise. The transfers' p99 was 12 to 23 ms, except in `renewals` (31), `payroll` (39) and `batch-job` (598, for 900,000 at once).
+
+Four traces ran for 4 s, three times on each version in turn, and missed nothing. The host was busier in 0.3.0's runs. These are the transfers' p99s in milliseconds:
+
+| trace | 0.1.0 | 0.3.0 |
+|---|---|---|
+| `step` | 11.5, 11.8, 12.2 | 9.7, 9.1, 9.0 |
+| `floods` | 186, 183, 220 | 122, 111, 93 |
+| `long-chains` | 7.6, 9.1, 8.3 | 8.8, **18.3**, 8.0 |
+| `accountants` | 8.5, 9.1, 9.1 | **17.3, 37.2, 16.9** |
+| The same, on another VM | 8.9, 13.0, 7.8 | **12.8, 14.3, 10.9** |
+
+### Where it was slow, and why
+
+- **One payer** (`payroll`, `flash-sale`, `hot-debit`). One lane decides all of a payer's transfers, at under 3 µs each in a burst.
+  Ten transfers of 1,000 legs are far cheaper than 10,000 at once. `flash-sale` keeps one thread nearly full, and is the first to feel a busy host.
+- **More at once than 25 ms of capacity** (`batch-job`, `floods`). It is drained at over a million a second, and none is missed.
+- **Thin wallets, at several times these rates.** A credit can be spent a hop after it was sent, and no sooner. What the money
+  cannot carry is declined, which takes a drain and more than 25 ms. Drains also stop the money, so fewer are confirmed as the load rises further:
+  `swaps` at 400,000/s decided every transfer with a p99 of 106 ms, and confirmed 9,127 a second.
+- **A backlog on modest balances.** While commits are slow, busy wallets run short and their transfers are tried several times. After 0.3 s
+  of `nation` at 360,000/s had come at once, the p99 of the next second's transfers was still 387 ms.
+- **A trickle.** Being awake costs over half a core, at 300 transfers a second as at 1,000.
+- **Spending that does not wait for its funding to be confirmed** (`chains`). A payment is saved by money that reaches its wallet within
+  about a millisecond of it, which is most but not all of its batch. Nothing promises an order, so wait for the confirmation.

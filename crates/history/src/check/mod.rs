@@ -9,7 +9,7 @@
 //! that the histories hold every transfer that was sent. Known gaps: transfers left `unknown` are
 //! judged a wallet at a time, even if a lookup has told their outcome, the wallets of any other
 //! write that is left `unknown` are not judged at all, and a node's error bound (P4) shows only through its timestamps.
-//! A check by [shares](crate::excerpt) misses more, which `docs/benchmarks.md` lists.
+//! A check by [shares](crate::excerpt) misses more, which `crates/bench/README.md` lists.
 
 mod identities;
 mod lookups;

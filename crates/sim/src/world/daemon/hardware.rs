@@ -27,7 +27,7 @@ impl Default for Hardware {
     }
 }
 
-/// Time on a core. docs/benchmarks.md tells where the figures come from.
+/// Time on a core. crates/bench/README.md tells where the figures come from.
 #[derive(Clone, Copy, Debug)]
 pub struct Costs {
     /// For a thread that has slept: the switch, and its cold caches.
