@@ -35,6 +35,7 @@ These are core-seconds in user mode, for the fleet's library and for one program
 | `opt-level = 0` | 11 | 7 | It would do only for the binary and the cluster tests, and would change the loads that those tests make. |
 
 A profile of one heavy simulation was flat, with no function above 5%.
+We guessed that the binary's allocator would speed up the simulator's tests, which use the system's. It did not: one program took 426 core-seconds with either. mimalloc misses the cache on its free lists, and took a tenth of the profile where the system's takes a sixteenth.
 
 ## What each change gains
 
