@@ -63,7 +63,7 @@ else
     "$MERIDIAN" status --json | python3 -c '
 import json, sys
 report, nodes = json.load(open(sys.argv[1])), json.load(sys.stdin)["nodes"]
-for name in "book_filter_reads", "book_unions":
+for name in "book_filter_reads", "book_screens", "book_unions", "paged_in":
     report[name] = sum(node["counters"].get(name, 0) for node in nodes)
 lines = (line.split() for node in nodes for line in open("/proc/%d/io" % node["pid"]))
 report["pages_read"] = sum(int(count) for name, count in lines if name == "read_bytes:") // 4096

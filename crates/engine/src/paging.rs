@@ -16,6 +16,8 @@ use crate::lane::Lane;
 
 /// About as long as a few reads of a solid-state disk take.
 pub const POLL: Span = Span::from_micros(500);
+/// Reads end nearly in order, so a pass stops after so many that have not. Or a slow disk would keep the lane busy too.
+const UNFINISHED_MAX: usize = 256;
 
 pub struct DeferredMessage {
     pub from: Endpoint,
@@ -44,6 +46,8 @@ impl DeferredMessage {
 pub struct Paging {
     /// Oldest first, each with the time at which it began to wait.
     waiting: VecDeque<(PagingIn, Monotonic, DeferredMessage)>,
+    /// Those that this pass has found still reading. They go back to the front at its end.
+    unfinished: Vec<(PagingIn, Monotonic, DeferredMessage)>,
     unpolled: usize,
     /// Those that wait for the archive. They take no place of the others.
     fetching: VecDeque<(PagingIn, Monotonic, DeferredMessage)>,
@@ -117,22 +121,24 @@ impl Paging {
     /// Each is to be delivered before the next is taken, since a book keeps only what it last found.
     /// They are not deferred a second time, so each gets through however little the cache keeps.
     pub fn take_ready(&mut self, lane: &mut Lane) -> Option<DeferredMessage> {
-        while self.unpolled > 0 {
+        while self.unpolled > 0 && self.unfinished.len() < UNFINISHED_MAX {
             self.unpolled -= 1;
             let (mut poll, since, deferred) = self.waiting.pop_front().expect("it is counted");
             match poll() {
                 Paged::Done => return Some(deferred),
-                Paged::Reading => self.waiting.push_back((poll, since, deferred)),
+                Paged::Reading => self.unfinished.push((poll, since, deferred)),
                 Paged::Fetching if lane.turn.now - since <= timing::REQUEST_DEADLINE => {
                     self.fetching.push_back((poll, since, deferred));
                 }
                 Paged::Fetching | Paged::Failed => deferred.put_off(lane),
             }
         }
+        self.unpolled = 0;
+        self.unfinished.drain(..).rev().for_each(|it| self.waiting.push_front(it));
         None
     }
 
-    /// Starts a pass of [`Paging::take_ready`] over all that wait.
+    /// Starts a pass of [`Paging::take_ready`] over those that wait.
     pub fn begin_turn(&mut self) {
         self.waiting.append(&mut self.fetching);
         self.unpolled = self.waiting.len();

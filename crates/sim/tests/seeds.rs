@@ -83,6 +83,7 @@ const RARE_PATHS: &[&str] = &[
     "store: runs archived",
     "store: fetches from the archive",
     "store: failures of the archive",
+    "store: screens of filters",
     "store: unions of filters",
     "store: log files prepared or given up",
     "store: writes torn",

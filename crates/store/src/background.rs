@@ -1,7 +1,7 @@
 //! Threads for the work that a lane must never wait for.
 //!
 //! Each kind of work has threads of its own, so that a long merge delays no checkpoint. The queues
-//! are bounded by their callers: a book has at most one checkpoint, one union, and one merge a level, under way,
+//! are bounded by their callers: a book has at most one checkpoint, one screen or union, and one merge a level, under way,
 //! and a lane lets only so many reads wait.
 //!
 //! On a host without threads the same jobs wait in the same queues, until [`Workers::step`] runs one.

@@ -16,7 +16,8 @@ pub struct Stats {
     pub merges: u64,
     /// Times that a merge found no room on the disk.
     pub merges_put_off: u64,
-    /// Filters that were made for all of a book's runs.
+    /// Filters that were made for all of a book's runs: in memory, and on disk.
+    pub screens: u64,
     pub unions: u64,
     /// Lines of filters that new transfers needed from their files.
     pub filter_reads: u64,
@@ -66,6 +67,7 @@ pub(crate) struct Counters {
     pub decisions_saved: Counter,
     pub merges: Counter,
     pub merges_put_off: Counter,
+    pub screens: Counter,
     pub unions: Counter,
     pub filter_reads: Counter,
     pub scrubs: Counter,
@@ -90,6 +92,7 @@ impl Counters {
             decisions_saved: self.decisions_saved.get(),
             merges: self.merges.get(),
             merges_put_off: self.merges_put_off.get(),
+            screens: self.screens.get(),
             unions: self.unions.get(),
             filter_reads: self.filter_reads.get(),
             scrubs: self.scrubs.get(),

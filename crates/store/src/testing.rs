@@ -7,6 +7,7 @@ mod mounts;
 mod names;
 mod parts;
 mod reads;
+mod screens;
 mod upkeep;
 mod watched;
 

@@ -114,7 +114,16 @@ impl Node {
                 "Times a merge found no room on the disk.",
                 store.merges_put_off,
             ),
-            ("book_unions", "Bloom filters made for all of a replica's history.", store.unions),
+            (
+                "book_screens",
+                "Bloom filters made in memory for all of a replica's history.",
+                store.screens,
+            ),
+            (
+                "book_unions",
+                "Bloom filters made on disk for all of a replica's history.",
+                store.unions,
+            ),
             (
                 "book_filter_reads",
                 "Reads of Bloom filters from disk, to tell that a transfer is new.",

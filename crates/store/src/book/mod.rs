@@ -9,6 +9,7 @@
 mod archive_scrub;
 mod archiving;
 mod audits;
+mod filters;
 mod firsts;
 mod labels;
 mod mending;
@@ -34,7 +35,7 @@ use meridian_model::{
 };
 use meridian_time::Timestamp;
 
-use crate::cache::Patience::{CacheOnly, Wait};
+use crate::cache::Patience::Wait;
 use crate::codec::{self, Opening};
 use crate::memory::{FETCHED_AT_ONCE, Guide, Memtable, TallySums, Visitor, Wallets};
 use crate::runs::Bookmarks;
@@ -467,8 +468,7 @@ impl meridian_engine::Book for Book {
             runs.sift(identities, sifter, &mut doubts);
             for ((&identity, is_new), doubt) in identities.iter().zip(are_new).zip(doubts) {
                 if doubt && *is_new {
-                    *is_new =
-                        matches!(runs.decision(identity, sifter, CacheOnly, || None), Ok(None));
+                    *is_new = runs.is_absent_by_cache(identity, sifter);
                 }
             }
         }
@@ -518,6 +518,9 @@ impl meridian_engine::Book for Book {
     fn saved(&self) -> Option<Arc<[u8]>> {
         self.refresh();
         let Past { edition, bookmarks, .. } = &mut *self.past.borrow_mut();
+        if let Some(debt) = bookmarks.sifter.take_debt() {
+            self.shelf.note_debt(debt, &edition.archive);
+        }
         if edition.archive.has_outgrown(&bookmarks.sifter) {
             self.shelf.services.background.dispose(std::mem::take(&mut bookmarks.sifter));
         }

@@ -14,20 +14,12 @@ use parking_lot::Mutex;
 use super::{Services, Shelf};
 use crate::bucket::is_unavailable;
 use crate::cache::Patience::{CacheOnly, Wait};
-use crate::runs::{Finding, Probe, RunArchive, Sifter};
+use crate::runs::{Debt, Finding, Probe, RunArchive, Sifter};
 
 /// A batch goes by the editions and sieves of its start.
 const BATCH_MAX: usize = 128;
 /// More would gain little, and the log's syncs and the making of unions would queue behind them.
 const READS_AT_ONCE: usize = 48;
-
-/// What a search adds to its book's debt, by how much of it a new union would save. That saves reads of
-/// the old one only if there is more room for its sieve by now. A search of many runs means that the book has only
-/// just come to lead, and until it has a union the device cannot keep up.
-fn debt_of(probes: &[Probe]) -> u64 {
-    let runs = probes.iter().filter(|probe| !probe.is_of_union).count() as u64;
-    (probes.len() as u64 - runs) + 16 * runs + 256 * runs.saturating_sub(2)
-}
 
 struct Search {
     shelf: Arc<Shelf>,
@@ -86,14 +78,14 @@ impl Worker {
             let books: Vec<_> = by_book.map(|it| (it, it[0].shelf.edition().archive)).collect();
             let (mut waiting, mut under_way) = (Vec::new(), 0);
             for (searches, archive) in &books {
-                let (mut sifter, mut debt) = (Sifter::default(), 0);
+                let (mut sifter, mut debt) = (Sifter::default(), Debt::default());
                 for search in *searches {
                     let Some(mut probes) = archive.probes(search.identity, &mut sifter) else {
                         search.go_through(archive);
                         continue;
                     };
                     self.0.counters.filter_reads.add(probes.len() as u64);
-                    debt += debt_of(&probes);
+                    debt.add_reads(&probes);
                     // A line that is not cached is on its way from now on.
                     probes.retain(|probe| !matches!(probe.may_hold(CacheOnly), Ok(false)));
                     under_way += probes.len();
@@ -103,7 +95,7 @@ impl Worker {
                         waiting.drain(..).for_each(|it| it.0.await_probes(it.1, &it.2));
                     }
                 }
-                searches[0].shelf.note_reads(debt, archive);
+                searches[0].shelf.note_debt(debt, archive);
             }
             waiting.into_iter().for_each(|it| it.0.await_probes(it.1, &it.2));
         }

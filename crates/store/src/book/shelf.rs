@@ -27,15 +27,10 @@ use crate::host::Host;
 use crate::log::{LogFiles, Writer};
 use crate::memory::Memtable;
 use crate::quarantine::Quarantine;
-use crate::runs::{Departure, Finding, RunArchive, RunFolder};
+use crate::runs::{Debt, Departure, Finding, RunArchive, RunFolder};
 use crate::space::{Reserve, Space};
 use crate::stats::Counters;
 
-/// A union is made once the debt is this share of the book's decisions, which is when the reads have
-/// cost about as much as making it.
-const UNION_DEBT_DIVISOR: u64 = 8;
-const UNION_DEBT_MIN: u64 = 256;
-const UNION_BYTES_PER_DECISION: u64 = 3;
 /// A checkpoint is spread over this part of the time until the next is due.
 const SAVING_DIVISOR: u32 = 4;
 /// The same for a merge. Slower ones are more even, but leave more runs for each new transfer to ask.
@@ -69,7 +64,7 @@ impl Services {
     }
 
     /// See [`Reserve::if_room_for`].
-    fn if_room_for<T>(&self, bytes: u64, job: impl FnOnce() -> T) -> Option<T> {
+    pub(super) fn if_room_for<T>(&self, bytes: u64, job: impl FnOnce() -> T) -> Option<T> {
         self.reserve.if_room_for(self.space(), bytes, job)
     }
 
@@ -89,7 +84,7 @@ impl Services {
 
 #[derive(Clone)]
 pub struct Edition {
-    /// Rises with every checkpoint, merge and union since the book was loaded.
+    /// Rises with every checkpoint, merge, screen and union since the book was loaded.
     pub number: u64,
     pub checkpoints: u64,
     pub archive: RunArchive,
@@ -119,8 +114,8 @@ pub struct Shelf {
     /// The levels at which a merge or a departure is under way.
     merging: Mutex<Vec<u8>>,
     pub(super) archiving: Archiving,
-    /// For the reads of filters since the last union. None while the next is being made.
-    debt: Mutex<Option<u64>>,
+    /// None while a screen or a union is being made.
+    pub(super) debt: Mutex<Option<Debt>>,
     /// Of the search that the lane last took up.
     pub finding: Mutex<Option<Box<Finding>>>,
     /// For the pages of audits that have been paged in.
@@ -143,7 +138,7 @@ impl Shelf {
             frozen_at: Mutex::new(services.host.now()),
             merging: Mutex::default(),
             archiving: Archiving::default(),
-            debt: Mutex::new(Some(0)),
+            debt: Mutex::new(Some(Debt::default())),
             finding: Mutex::default(),
             sums: Mutex::default(),
             damage: OnceLock::new(),
@@ -292,36 +287,15 @@ impl Shelf {
         Ok(())
     }
 
-    /// Adds to the debt, and starts on a union when that is due.
-    pub fn note_reads(self: &Arc<Self>, cost: u64, archive: &RunArchive) {
-        if cost > 0 {
-            self.services.runs.sieves.note_reads(self.group);
-        }
-        let is_due = |debt: &mut u64| {
-            *debt += cost;
-            *debt >= UNION_DEBT_MIN.max(archive.decisions() / UNION_DEBT_DIVISOR)
-        };
-        if self.debt.lock().take_if(is_due).is_some() {
-            let shelf = self.clone();
-            self.services.background.unions.run(move || shelf.unite_if_room());
-        }
-    }
-
-    fn unite_if_room(self: &Arc<Self>) {
-        let bytes = self.edition().archive.decisions() * UNION_BYTES_PER_DECISION;
-        self.services.if_room_for(bytes, || self.unite());
-        *self.debt.lock() = Some(0);
-    }
-
-    fn unite(self: &Arc<Self>) {
-        self.finish(self.edition().archive.unite(|union| {
-            // No manifest changes, but `amend` must not put back the edition that it started from.
-            let _amending = self.amending.lock();
-            let mut edition = self.edition.lock();
-            (edition.archive.union, edition.number) = (Some(union), edition.number + 1);
-            self.edition_number.store(edition.number, Ordering::Release);
-        }));
-        self.services.counters.unions.add(1);
+    /// For a change that no manifest records.
+    pub(super) fn amend_filters(&self, change: impl FnOnce(&mut RunArchive)) {
+        // `amend` must not put back the edition that it started from.
+        let _amending = self.amending.lock();
+        let mut new = self.edition();
+        change(&mut new.archive);
+        let number = new.number + 1;
+        let _old = std::mem::replace(&mut *self.edition.lock(), Edition { number, ..new });
+        self.edition_number.store(number, Ordering::Release);
     }
 
     /// Whether it is the group's book, and undamaged.

@@ -5,10 +5,11 @@
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
+use std::sync::atomic::AtomicU64;
 use std::thread;
 
 use bytemuck::{Pod, Zeroable};
-use memmap2::{Advice, MmapMut};
+use memmap2::{Advice, MmapMut, MmapRaw};
 use meridian_model::fetch_each;
 use parking_lot::Mutex;
 
@@ -91,35 +92,34 @@ pub fn give_back(chunks: impl IntoIterator<Item = Chunk>) {
     }
 }
 
-/// An array of a fixed length in one piece, for a background thread to fill. It begins at a cache line.
+#[derive(Default)]
+#[repr(C, align(64))]
+pub struct SharedLine([AtomicU64; 8]);
+
+/// An array of a fixed length in one piece, which a background thread fills. It begins at a cache line.
 pub enum Words {
-    OnHeap(Box<[CacheLine]>, usize),
-    Mapped(MmapMut),
+    OnHeap(Box<[SharedLine]>, usize),
+    Mapped(MmapRaw),
 }
 
 impl Words {
     pub fn zeroed(words: usize) -> Self {
         match 8 * words {
             ..HUGE_PAGE_BYTES => {
-                Self::OnHeap(vec![Zeroable::zeroed(); words.div_ceil(8)].into(), words)
+                Self::OnHeap((0..words.div_ceil(8)).map(|_| <_>::default()).collect(), words)
             }
-            bytes => Self::Mapped(map(bytes)),
+            bytes => Self::Mapped(map(bytes).into()),
         }
     }
 
     #[inline]
-    pub fn all(&self) -> &[u64] {
-        match self {
-            Self::OnHeap(lines, words) => &bytemuck::cast_slice(lines)[..*words],
-            Self::Mapped(pages) => bytemuck::cast_slice(pages),
-        }
-    }
-
-    pub fn all_mut(&mut self) -> &mut [u64] {
-        match self {
-            Self::OnHeap(lines, words) => &mut bytemuck::cast_slice_mut(lines)[..*words],
-            Self::Mapped(pages) => bytemuck::cast_slice_mut(pages),
-        }
+    pub fn all(&self) -> &[AtomicU64] {
+        let (first, words) = match self {
+            Self::OnHeap(lines, words) => (lines.as_ptr().cast(), *words),
+            Self::Mapped(pages) => (pages.as_ptr().cast(), pages.len() / 8),
+        };
+        // SAFETY: both are aligned, initialised, at least so long, and reached only as these atomics.
+        unsafe { std::slice::from_raw_parts(first, words) }
     }
 }
 

@@ -35,7 +35,7 @@ impl RunArchive {
     pub fn next_departure(&self, until: Timestamp) -> Option<Departure> {
         let run = self.local_runs().first().filter(|run| run.summary.newest <= until)?.clone();
         Some(Departure {
-            book: Self { runs: Vec::new(), union: None, ..self.clone() },
+            book: Self { runs: Vec::new(), screen: None, union: None, ..self.clone() },
             base: self.base().cloned(),
             run,
         })

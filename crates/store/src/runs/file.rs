@@ -15,7 +15,7 @@ use meridian_model::limits::run_descriptors;
 use parking_lot::Mutex;
 
 use super::parts::{NO_PARTS, Parts};
-use super::sieve::Sieves;
+use super::sieves::Sieves;
 use super::stub_reads::{ANSWERS_BYTES, AnswerKey};
 use super::sums::Sums;
 use crate::background::Closing;

@@ -39,9 +39,15 @@ pub fn line_of(hash: u64, lines: u64) -> u64 {
 /// One bit in each word but the check word. Each word is a filter by itself, which lets through about a third of
 /// the absent identities.
 #[inline(always)]
-pub fn bits_of(hash: u64) -> Line {
+pub fn places_of(hash: u64) -> [u64; LINE_WORDS - 1] {
     let mixed = scatter(hash);
-    std::array::from_fn(|word| u64::from(word < 7) << (mixed >> (6 * word) & 63))
+    std::array::from_fn(|word| mixed >> (6 * word) & 63)
+}
+
+#[inline(always)]
+fn bits_of(hash: u64) -> Line {
+    let places = places_of(hash);
+    std::array::from_fn(|word| places.get(word).map_or(0, |place| 1 << place))
 }
 
 fn passes(hash: u64, line: Line) -> bool {

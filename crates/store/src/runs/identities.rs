@@ -1,7 +1,7 @@
 //! Finding the decision of an identity in an archive. For a new transfer that is showing there is none.
 //!
 //! Merges keep runs in order of age. So "the first n decisions" names the same ones in every later
-//! edition of a book, and what is known of them stays true: that a union has them, or that none is
+//! edition of a book, and what is known of them stays true: that a screen or a union has them, or that none is
 //! this identity's. A run that has some of them and some later ones counts as unknown.
 
 use std::cell::LazyCell;
@@ -15,14 +15,41 @@ use meridian_model::{Identity, TransferId};
 
 use super::RunArchive;
 use super::file::RunFile;
-use super::filter::{Filter, bits_of};
+use super::filter::Filter;
 use super::run::Run;
+use super::screen::screened;
 use super::sieve::Sieve;
 use crate::cache::Patience;
 use crate::memory::FETCHED_AT_ONCE;
 
 /// More than a lane fetches ahead at once.
 const PREFETCHED_MAX: usize = 64;
+/// A lane tells of its debt after so many checks, or sooner in a small book.
+const CHECKS_UNTOLD_MAX: u64 = 1_024;
+/// A lane itself reads no more lines than this for one identity.
+const LANE_PROBES_MAX: usize = 4;
+/// After a line that was not in the page cache, it leaves so many identities to a search.
+const SEARCHES_AFTER_A_MISS: u32 = 64;
+
+/// What new transfers have spent for the lack of a screen or a union.
+#[derive(Clone, Copy, Default)]
+pub struct Debt {
+    /// At sieves, beyond one for each.
+    pub looks: u64,
+    /// Of filters, each by its weight.
+    pub reads: u64,
+}
+
+impl Debt {
+    /// A union's own reads count a little, so that a damaged one is replaced.
+    /// A search of many runs means that the book has only just come to lead, and the device cannot keep up with that.
+    pub fn add_reads(&mut self, probes: &[Probe]) {
+        let runs = probes.iter().filter(|probe| !probe.is_of_union).count() as u64;
+        self.reads += probes.len() as u64 - runs
+            + 16 * runs
+            + 256 * runs.saturating_sub(LANE_PROBES_MAX as u64);
+    }
+}
 
 /// What one reader remembers of an archive's sieves.
 #[derive(Default)]
@@ -31,7 +58,9 @@ pub struct Sifter {
     sieves: Vec<(RangeInclusive<TransferId>, Arc<Sieve>)>,
     changes: u64,
     /// With the number of runs that it stands for.
-    union: Option<(usize, Arc<Sieve>)>,
+    screen: Option<(usize, Arc<Sieve>)>,
+    /// How many the union stands for.
+    united: usize,
     /// How many runs are the base and the stubs, and the highest of their ids.
     archived: (usize, TransferId),
     /// The ids of the stubs whose identities are only in the archive, by run. In `sieves` they have none.
@@ -40,6 +69,10 @@ pub struct Sifter {
     absent: Option<Identity>,
     /// The hashes of those that were lately prefetched, oldest first.
     prefetched: VecDeque<(Identity, u64)>,
+    debt: Debt,
+    /// How many identities have asked a sieve since the debt was last taken, and how many make it due.
+    checks: (u64, u64),
+    searches_left: u32,
 }
 
 /// What a search of the first so many decisions has found.
@@ -54,7 +87,7 @@ pub struct Probe<'a> {
     filter: Filter,
     file: &'a RunFile,
     hash: u64,
-    pub is_of_union: bool,
+    is_of_union: bool,
 }
 
 impl Probe<'_> {
@@ -64,6 +97,29 @@ impl Probe<'_> {
 }
 
 impl Sifter {
+    #[inline]
+    pub fn take_debt(&mut self) -> Option<Debt> {
+        (self.checks.0 > self.checks.1).then(|| {
+            self.checks.0 = 0;
+            std::mem::take(&mut self.debt)
+        })
+    }
+
+    /// So many identities have each looked at so many sieves.
+    #[inline]
+    fn note_checks(&mut self, identities: u64, sieves: u64) {
+        self.checks.0 += identities * sieves.min(1);
+        self.debt.looks += identities * sieves.saturating_sub(1);
+    }
+
+    /// The screen, if it stands for a run whose ids reach around this one.
+    #[inline]
+    fn screen_for(&self, id: TransferId) -> Option<&(usize, Arc<Sieve>)> {
+        let first = if id > self.archived.1 { self.archived.0 } else { 0 };
+        let reaches = |runs| self.sieves[first.min(runs)..runs].iter().any(|it| it.0.contains(&id));
+        self.screen.as_ref().filter(|it| reaches(it.0))
+    }
+
     /// The runs from `first` on whose ids reach around this one, newest first, by number.
     #[inline]
     fn reaching(&self, id: TransferId, first: usize) -> impl Iterator<Item = (usize, &Sieve)> {
@@ -112,7 +168,10 @@ impl RunArchive {
                 }
             }
             let union = self.union.as_ref().filter(|it| it.bare_stubs == sifter.unsieved.len());
-            sifter.union = union.map(|it| (self.runs_within(it.decisions), it.share.sieve()));
+            sifter.united = union.map_or(0, |it| self.runs_within(it.decisions));
+            sifter.screen =
+                self.usable_screen().map(|it| (self.runs_within(it.decisions), it.share.sieve()));
+            sifter.checks.1 = CHECKS_UNTOLD_MAX.min(self.decisions() / 64);
         }
     }
 
@@ -120,8 +179,8 @@ impl RunArchive {
     pub fn prefetch_decision(&self, identity: Identity, sifter: &mut Sifter) {
         self.fill(sifter);
         let (hash, mut first) = (LazyCell::new(|| self.hasher.hash(identity)), 0);
-        if let Some((runs, sieve)) = &sifter.union {
-            sieve.prefetch(*hash);
+        if let Some((runs, sieve)) = sifter.screen_for(identity.id) {
+            sieve.prefetch(screened(*hash));
             first = *runs;
         }
         sifter.reaching(identity.id, first).for_each(|(_, sieve)| sieve.prefetch(*hash));
@@ -141,19 +200,46 @@ impl RunArchive {
             return doubts.fill(true);
         }
         let first = if low > sifter.archived.1 { sifter.archived.0 } else { 0 };
-        let united = sifter.union.as_ref().map_or(0, |it| it.0).max(first);
-        let (older, newer) = (&sifter.sieves[first..united], &sifter.sieves[united..]);
-        let union = sifter.union.as_ref().filter(|_| older.iter().any(|it| reaches(&it.0)));
+        let screened_runs = sifter.screen.as_ref().map_or(0, |it| it.0).max(first);
+        let (older, newer) = sifter.sieves[first..].split_at(screened_runs - first);
+        let screen = sifter.screen.as_ref().filter(|_| older.iter().any(|it| reaches(&it.0)));
         let runs = newer.iter().filter(|it| reaches(&it.0)).map(|it| &it.1);
-        let mut sieves = union.map(|it| &it.1).into_iter().chain(runs).peekable();
-        if sieves.peek().is_none() {
+        let count = runs.clone().count() as u64 + u64::from(screen.is_some());
+        if count == 0 {
             return;
         }
-        let (mut hashes, mut bits) = ([0; FETCHED_AT_ONCE], [[0; _]; FETCHED_AT_ONCE]);
-        let hashes = &mut hashes[..identities.len()];
+        let hashes = &mut [0; FETCHED_AT_ONCE][..identities.len()];
         hashes.iter_mut().zip(identities).for_each(|(hash, &it)| *hash = self.hasher.hash(it));
-        bits.iter_mut().zip(&*hashes).for_each(|(bits, &hash)| *bits = bits_of(hash));
-        sieves.for_each(|sieve| sieve.sift(hashes, &bits, doubts));
+        runs.for_each(|sieve| sieve.sift(hashes, doubts));
+        if let Some((_, sieve)) = screen {
+            hashes.iter_mut().for_each(|hash| *hash = screened(*hash));
+            sieve.sift(hashes, doubts);
+        }
+        sifter.note_checks(identities.len() as u64, count);
+    }
+
+    /// For an identity that [`Self::sift`] has left in doubt. Reading a cached line costs far less than a search.
+    pub fn is_absent_by_cache(&self, identity: Identity, sifter: &mut Sifter) -> bool {
+        let Some(probes) = self.probes(identity, sifter) else {
+            return matches!(
+                self.decision(identity, sifter, Patience::CacheOnly, || None),
+                Ok(None)
+            );
+        };
+        if probes.is_empty() {
+            return true;
+        }
+        if probes.len() > LANE_PROBES_MAX || sifter.searches_left > 0 {
+            sifter.searches_left = sifter.searches_left.saturating_sub(1);
+            return false;
+        }
+        self.folder.counters.filter_reads.add(probes.len() as u64);
+        sifter.debt.reads += 4 * probes.iter().filter(|probe| !probe.is_of_union).count() as u64;
+        probes.iter().all(|probe| {
+            let read = probe.may_hold(Patience::CacheOnly);
+            sifter.searches_left = if read.is_ok() { 0 } else { SEARCHES_AFTER_A_MISS };
+            matches!(read, Ok(false))
+        })
     }
 
     /// The lines that must be read before the identity is known to be absent. None if a run's whole
@@ -163,17 +249,14 @@ impl RunArchive {
         if sifter.reaching_unsieved(identity.id).next().is_some() {
             return None;
         }
-        let (hash, mut first, mut probes) = (self.hasher.hash(identity), 0, vec![]);
-        if let Some((union, (runs, sieve))) = self.union.as_ref().zip(sifter.union.as_ref()) {
-            first = *runs;
-            if sieve.may_hold(hash) && sifter.reaching(identity.id, 0).any(|it| it.0 < first) {
-                probes.push(Probe {
-                    filter: union.filter,
-                    file: &union.file,
-                    hash,
-                    is_of_union: true,
-                });
-            }
+        let (hash, mut probes) = (self.hasher.hash(identity), vec![]);
+        let screen = sifter.screen.as_ref().filter(|it| !it.1.may_hold(screened(hash)));
+        let mut first = screen.map_or(0, |it| it.0);
+        if let Some(union) = &self.union
+            && sifter.reaching(identity.id, first).any(|it| it.0 < sifter.united)
+        {
+            probes.push(Probe { filter: union.filter, file: &union.file, hash, is_of_union: true });
+            first = sifter.united;
         }
         for (run, sieve) in sifter.reaching(identity.id, first).filter(|it| it.1.may_hold(hash)) {
             let Run { filter, file, .. } = &*self.runs[run];
@@ -205,7 +288,10 @@ impl RunArchive {
         let known =
             std::iter::from_fn(|| sifter.prefetched.pop_front()).find(|it| it.0 == identity);
         let hash = LazyCell::new(|| known.map_or_else(|| self.hasher.hash(identity), |it| it.1));
-        let first = sifter.union.as_ref().filter(|it| !it.1.may_hold(*hash)).map_or(0, |it| it.0);
+        let screen = sifter.screen_for(identity.id);
+        let unscreened = sifter.reaching(identity.id, screen.map_or(0, |it| it.0)).count();
+        let first = screen.filter(|it| !it.1.may_hold(screened(*hash))).map_or(0, |it| it.0);
+        sifter.note_checks(1, unscreened as u64 + u64::from(screen.is_some()));
         let earlier = LazyCell::new(|| earlier().filter(|it| it.identity == identity));
         for (number, sieve) in sifter.reaching(identity.id, first).filter(|it| it.1.may_hold(*hash))
         {

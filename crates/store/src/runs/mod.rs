@@ -6,8 +6,8 @@
 //! have written each row at most O(log n) times: most stay where they are (`parts.rs`). Runs stay in order of age, so a read of the recent past
 //! skips all the old ones.
 //!
-//! With random ids, every new transfer asks every run's filter. `sieve.rs` bounds the memory for that,
-//! and `union.rs` the reads.
+//! With random ids, a new transfer could be in any run. `screen.rs` bounds the time to show that it is
+//! in none, `sieves.rs` the memory, and `union.rs` the reads.
 
 mod bare;
 mod block;
@@ -19,8 +19,10 @@ mod identities;
 mod parts;
 mod rows;
 mod run;
+mod screen;
 mod send;
 mod sieve;
+mod sieves;
 mod staging;
 mod stub;
 mod stub_reads;
@@ -52,9 +54,10 @@ use crate::memory::{IdentityHasher, Memtable, Wallets};
 pub use departure::{Departure, Unfinished};
 use file::RunFile;
 pub use file::{RunFolder, run_files};
-pub use identities::{Finding, Probe, Sifter};
+pub use identities::{Debt, Finding, Probe, Sifter};
 use parts::{PART_LEVEL, PARTS_MAX};
 use run::{POSTINGS, Run, Summary};
+use screen::Screen;
 pub use send::Offer;
 pub use staging::Staging;
 use stub_reads::Asked;
@@ -96,6 +99,7 @@ pub struct RunArchive {
     /// The engine's state at this checkpoint. An archive without one is empty.
     pub state: Option<Arc<[u8]>>,
     runs: Vec<Arc<Run>>,
+    pub screen: Option<Screen>,
     pub union: Option<Arc<Union>>,
     /// The files of a damaged archive, which has no runs.
     unopened: Arc<[RunFile]>,
@@ -110,6 +114,7 @@ impl RunArchive {
             hasher,
             state: None,
             runs: Vec::new(),
+            screen: None,
             union: None,
             unopened: Arc::default(),
         }
@@ -142,8 +147,8 @@ impl RunArchive {
             Run::new(file, summary, parts, hasher.seed(), folder).map(Arc::new)
         };
         let runs = parts::assemble(runs, |it| it.1.level == PART_LEVEL, open)?;
-        let (union, unopened) = Default::default();
-        let archive = Self { folder: folder.clone(), group, hasher, state, runs, union, unopened };
+        let (folder, (screen, union, unopened)) = (folder.clone(), Default::default());
+        let archive = Self { folder, group, hasher, state, runs, screen, union, unopened };
         archive.stubs().for_each(|(custody, _)| custody.note_found_at_start());
         Ok(archive)
     }

@@ -13,7 +13,8 @@ use super::file::{Prefix, RunFile, RunFolder, Source};
 use super::filter::{Filter, Origin};
 use super::parts::{PART_LEVEL, Parts};
 use super::rows::{DecisionRow, PostingRow};
-use super::sieve::{Share, Sieve};
+use super::sieve::Sieve;
+use super::sieves::Share;
 use super::stub::Stub;
 pub use super::summary::Summary;
 use super::table::Cursor;
@@ -109,7 +110,7 @@ impl Run {
         let filter = Filter::locate(object.unwrap_or(&file), filter_offset, decisions, origin)?;
         let check = |sieve: &_| check_sieve(sieve, &file, &summary);
         let share = match object {
-            Some(_) => folder.sieves.enrol(file.group, filter, false),
+            Some(_) => folder.sieves.enrol(file.group, false),
             None => folder.sieves.insert(filter, file.source(Patience::ReadAhead), check)?,
         };
         if summary.level == PART_LEVEL {

@@ -1,6 +1,6 @@
 //! One filter for all of a book's runs, so that a new transfer costs one read and not one for each.
 //!
-//! It is made from the runs when their own filters have cost enough reads (`book/searches.rs`), which
+//! It is made from the runs when their own filters have cost enough reads (`book/filters.rs`), which
 //! happens only at a leader whose sieves are narrow. It is no part of the book: it is not synced,
 //! copied or scrubbed, a start deletes it, and if a line of it is damaged the runs are asked instead.
 
@@ -11,9 +11,6 @@ use super::RunArchive;
 use super::file::RunFile;
 use super::filter::{self, Filter, Origin};
 use super::run::IDENTITIES;
-use super::sieve::Share;
-use crate::cache::Patience;
-use crate::failure::Outcome;
 
 pub struct Union {
     /// It has the identities of so many decisions of the book: those in its oldest runs. It leaves out
@@ -22,13 +19,12 @@ pub struct Union {
     /// How many stubs it has left out so. It is of no use once one of them has its identities back.
     pub(super) bare_stubs: usize,
     pub(super) filter: Filter,
-    pub(super) share: Arc<Share>,
     pub(super) file: RunFile,
 }
 
 impl RunArchive {
-    /// Makes the union of these runs, and hands it to `publish`. Only then does it get the memory of
-    /// the sieves that it replaces, so that no new transfer meanwhile needs more than one read.
+    /// Makes the union of these runs, and hands it to `publish`. Only then do their sieves go,
+    /// so that no new transfer meanwhile needs more reads than before.
     pub fn unite(&self, publish: impl FnOnce(Arc<Union>)) -> io::Result<()> {
         let (mut file, decisions) = (self.folder.create_union(self.group)?, self.decisions());
         let (mut inputs, mut identities) = (Vec::new(), 0);
@@ -36,7 +32,7 @@ impl RunArchive {
             identities += run.summary.decisions;
             inputs.push((run.scan(IDENTITIES)?, run.source()));
         }
-        // A sieve with no line could not be asked.
+        // A filter with no line could not be asked.
         let (padding, identities) = (u64::from(identities == 0), identities.max(1));
         let origin = Origin { history: self.history(), seed: self.hasher.seed() };
         let offset = filter::write(&mut file, identities, origin.bound_salt(), |window| {
@@ -45,20 +41,10 @@ impl RunArchive {
                 Ok(sum + window.add_from(hashes, *source)?)
             })
         })?;
-        let (file, sieves) = (file.finish_unsynced()?, &self.folder.sieves);
+        let (file, bare_stubs) = (file.finish_unsynced()?, self.bare_stubs().count());
         let filter = Filter::locate(&file, offset, identities, origin)?;
-        let share = sieves.enrol(self.group, filter, true);
-        let union = Arc::new(Union {
-            decisions,
-            bare_stubs: self.bare_stubs().count(),
-            filter,
-            share,
-            file,
-        });
-        publish(union.clone());
-        let replaced = self.runs.iter().map(|run| &*run.share);
-        let replaced = replaced.chain(self.union.iter().map(|old| &*old.share));
-        let written = union.file.source(Patience::ReadAhead);
-        sieves.pass_on(replaced, &union.share, filter, written).writing(&union.file.path)
+        publish(Arc::new(Union { decisions, bare_stubs, filter, file }));
+        self.folder.sieves.evict(self.runs.iter().map(|run| &*run.share));
+        Ok(())
     }
 }

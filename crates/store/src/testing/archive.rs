@@ -107,12 +107,14 @@ fn with_bare_stub() -> (Book, Store, tempfile::TempDir) {
     (book, store, folder)
 }
 
-/// A union's filter has none of the identities that were only in the archive when it was made.
+/// A union or a screen has none of the identities that were only in the archive when it was made.
 #[test]
 fn a_bare_stub_gets_its_identities_back_and_no_union_hides_them() {
     let (book, store, _folder) = with_bare_stub();
     let publish = |union| book.shelf().amend(|it| it.archive.union = Some(union)).unwrap();
     book.shelf().edition().archive.unite(publish).unwrap();
+    let screen = book.shelf().edition().archive.make_screen().unwrap();
+    book.shelf().amend(|it| it.archive.screen = screen).unwrap();
     for new_id in [Err(Unreadable), Ok(None)] {
         book.saved();
         store.chores().services.runs.bucket.forget_chunks();

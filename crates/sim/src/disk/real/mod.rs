@@ -140,6 +140,7 @@ impl RealStore {
             paths.insert("store: fetches from the archive", stats.archive_fetches);
             paths.insert("store: failures of the archive", stats.archive_failures);
             paths.insert("store: merges", stats.merges);
+            paths.insert("store: screens of filters", stats.screens);
             paths.insert("store: unions of filters", stats.unions);
             paths.insert("store: runs of a copy refused", stats.copy_runs_refused);
         }
