@@ -17,7 +17,7 @@ use crate::codec::Opening;
 pub use arena::Words;
 pub use decisions::{DecisionIndex, Decisions, IdentityHasher, Unsaved};
 pub use postings::{Posting, Postings};
-pub use sorting::Order;
+pub use sorting::{Order, sort};
 pub use summaries::{Summaries, Visitor};
 pub use tallies::{Tallies, TallyGuide};
 pub use tally_sums::TallySums;

@@ -120,9 +120,12 @@ impl Order {
             all |= *word;
             *word = *word << ROW_BITS | row;
         }
-        match words.len() {
-            ..NUMBERS_DEALT_MIN => words.sort_unstable(),
-            _ => sort_by_digits::<_, 3>(words, spare, bits_in(all), |it| it >> ROW_BITS),
+        match (words.len(), bits_in(all)) {
+            (DEALT_MIN.., bits @ ..=DIGIT_BITS_MAX) => {
+                sort_by_digits::<_, 1>(words, spare, bits, |it| it >> ROW_BITS)
+            }
+            (..NUMBERS_DEALT_MIN, _) => words.sort_unstable(),
+            (_, bits) => sort_by_digits::<_, 3>(words, spare, bits, |it| it >> ROW_BITS),
         }
     }
 

@@ -14,6 +14,7 @@
 //! The last column tells where each tail ends. It has no width in a block that has no tails.
 
 use std::io;
+use std::ops::Range;
 
 use crate::codec::Input;
 use crate::failure::ensure;
@@ -152,6 +153,28 @@ impl<const N: usize> Block<N> {
         let columns = wanted
             .map(|it| Some(self.columns[it]).filter(|it| !it.is_optional).unwrap_or_default());
         (row..self.rows).map(move |row| std::array::from_fn(|it| columns[it].get(&self.bytes, row)))
+    }
+
+    /// Appends some rows. A column at a time, that takes about a third as long as reading each.
+    pub fn read_rows(&self, rows: Range<usize>, all: &mut Vec<[u64; N]>) {
+        let (start, bytes) = (all.len(), &self.bytes[..]);
+        all.resize(start + rows.len(), [0; N]);
+        let places = self.places.as_flattened().get(rows.clone()).unwrap_or_default();
+        for (number, &column) in self.columns.iter().enumerate() {
+            let numbers = all[start..].iter_mut().map(|row| &mut row[number]);
+            if column.is_optional {
+                numbers.zip(places).for_each(|(number, &place)| {
+                    let kept = u64::from(place & 1).wrapping_neg();
+                    *number = column.get(bytes, usize::from(place >> 1)) & kept;
+                });
+            } else {
+                numbers.zip(rows.clone()).for_each(|(it, row)| *it = column.get(bytes, row));
+            }
+        }
+    }
+
+    pub fn first_number(&self, row: usize) -> u64 {
+        self.reader(row)(&self.columns[0])
     }
 
     pub fn last_number(&self, row: usize) -> u64 {

@@ -98,11 +98,13 @@ impl Window<'_> {
     /// Returns how many it has taken.
     pub fn add_from(&mut self, hashes: &mut Cursor<2>, source: Source) -> io::Result<u64> {
         let mut count = 0;
-        while hashes.numbers().is_some_and(|&[hash, _]| self.add(hash)) {
-            hashes.advance(source)?;
-            count += 1;
+        loop {
+            let leaf = hashes.rest_of_leaf([0]);
+            match leaf.map_or(0, |leaf| leaf.take_while(|&[hash]| self.add(hash)).count()) {
+                0 => return Ok(count),
+                taken => hashes.skip(taken, source).map(|()| count += taken as u64)?,
+            }
         }
-        Ok(count)
     }
 }
 

@@ -191,6 +191,31 @@ impl<const N: usize> Cursor<N> {
         self.numbers.map(|_| self.levels[0].block.columns_from(self.levels[0].at, columns))
     }
 
+    /// Passes so many of those.
+    pub fn skip(&mut self, rows: usize, source: Source) -> io::Result<()> {
+        let Some(more) = rows.checked_sub(1) else { return Ok(()) };
+        self.levels[0].at += more;
+        self.advance(source)
+    }
+
+    /// All its rows whose first numbers are below this are at hand. None past the end.
+    #[inline]
+    pub fn horizon(&self) -> Option<u64> {
+        let (first, leaf) = (self.numbers?[0], &self.levels[0].block);
+        Some(if self.unread.is_some() { first } else { leaf.first_number(last_row(leaf)) })
+    }
+
+    /// Passes the rows whose first numbers are below `end`, which is not above its horizon, and appends their numbers.
+    pub fn take_below(&mut self, end: u64, rows: &mut Vec<[u64; N]>) {
+        if let Some(numbers) = self.numbers.as_mut().filter(|it| it[0] < end) {
+            let Level { block, at, .. } = &mut self.levels[0];
+            let is_below = |&row: &usize| block.first_number(row) < end;
+            let next = *at + (*at..last_row(block)).take_while(is_below).count();
+            block.read_rows(std::mem::replace(at, next)..next, rows);
+            block.read_row(next, numbers);
+        }
+    }
+
     /// Moves to the first row at or above `key`.
     pub fn seek(&mut self, source: Source, key: &[u64; N]) -> io::Result<()> {
         if self.numbers.take().is_some() {

@@ -55,17 +55,39 @@ impl<'a, const N: usize> Inputs<'a, N> {
     }
 
     fn of(runs: &'a [Arc<Run>], mut cursors: Vec<Cursor<N>>) -> Self {
-        let (count, mut prefixes) = (runs.len().next_power_of_two(), [0; INPUTS_MAX]);
-        cursors.resize_with(count, || Cursor::new(None));
-        (0..count).for_each(|input| prefixes[input] = prefix(&cursors[input]));
-        let mut inputs = Self { runs, cursors, prefixes, losers: [0; INPUTS_MAX], winner: 0 };
-        let mut winners: Vec<_> = (0..2 * count).map(|place| place % count).collect();
-        for game in (1..count).rev() {
-            (winners[game], inputs.losers[game]) =
-                inputs.play(winners[2 * game], winners[2 * game + 1]);
-        }
-        inputs.winner = winners[1];
+        cursors.resize_with(runs.len().next_power_of_two(), || Cursor::new(None));
+        let (prefixes, losers) = ([0; INPUTS_MAX], [0; INPUTS_MAX]);
+        let mut inputs = Self { runs, cursors, prefixes, losers, winner: 0 };
+        inputs.play_all();
         inputs
+    }
+
+    fn play_all(&mut self) {
+        let (count, mut winners) = (self.cursors.len(), [0; 2 * INPUTS_MAX]);
+        for (input, cursor) in self.cursors.iter().enumerate() {
+            (self.prefixes[input], winners[count + input]) = (prefix(cursor), input);
+        }
+        for game in (1..count).rev() {
+            (winners[game], self.losers[game]) =
+                self.play(winners[2 * game], winners[2 * game + 1]);
+        }
+        self.winner = winners[1];
+    }
+
+    /// Passes the rows up to the first number at which some input's leaf ends, and replaces `rows` with them, one
+    /// input's after another's. `each` is given each input's. In the tournament each row waits for the last, so
+    /// sorting such a *window* is far quicker. The rows with the next number must go through the tournament.
+    pub fn take_window(&mut self, rows: &mut Vec<[u64; N]>, mut each: impl FnMut(&mut [[u64; N]])) {
+        rows.clear();
+        let end = self.cursors.iter().filter_map(Cursor::horizon).min().unwrap_or(0);
+        for cursor in &mut self.cursors {
+            let start = rows.len();
+            cursor.take_below(end, rows);
+            each(&mut rows[start..]);
+        }
+        if !rows.is_empty() {
+            self.play_all();
+        }
     }
 
     /// Returns the winner and the loser.
