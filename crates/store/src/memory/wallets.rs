@@ -268,12 +268,17 @@ impl Wallets {
         Ok(())
     }
 
-    /// Takes in archived postings that sum to `total`, none of them above `ceiling`.
-    pub fn restore_total(&mut self, slot: Slot, ceiling: Timestamp, total: i64) -> io::Result<()> {
-        ensure(slot < self.len(), "a book has postings of a wallet that it lacks")?;
-        let mut wallet = *self.get(slot);
-        wallet.add(ceiling, total);
-        self.rows[slot] = wallet.sealed();
+    /// Takes in archived postings, by their sum for each slot. None of them is above `ceiling`.
+    pub fn restore_totals(&mut self, totals: &[(Slot, i64)], ceiling: Timestamp) -> io::Result<()> {
+        for totals in totals.chunks(FETCHED_AT_ONCE) {
+            self.rows.fetch_all(totals.iter().map(|it| it.0));
+            for &(slot, total) in totals {
+                ensure(slot < self.len(), "a book has postings of a wallet that it lacks")?;
+                let mut wallet = *self.get(slot);
+                wallet.add(ceiling, total);
+                self.rows[slot] = wallet.sealed();
+            }
+        }
         Ok(())
     }
 }

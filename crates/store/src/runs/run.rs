@@ -167,11 +167,12 @@ impl Run {
         // Totals lie far apart, among the postings.
         let (mut totals, sparsely) = (self.cursor(TOTALS), self.source().sparsely());
         totals.seek(sparsely, &[0])?;
+        let (mut found, mut hinted) = (vec![], None);
         while let Some(row) = totals.row() {
-            for found in totals_of(row) {
-                let (slot, total) = found?;
-                wallets.restore_total(slot, self.summary.newest, total)?;
-            }
+            totals.hint_at_leaves(&self.file, &mut hinted);
+            found.clear();
+            totals_of(row).try_for_each(|total| total.map(|it| found.push(it)))?;
+            wallets.restore_totals(&found, self.summary.newest)?;
             totals.advance(sparsely)?;
         }
         Ok(())

@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::block::Block;
 use super::file::{RunFile, Source, Stream};
 use super::parts::IN_PARTS;
+use crate::cache::Patience;
 use crate::codec::{Input, put_signed};
 use crate::failure::{Outcome, ensure};
 
@@ -191,7 +192,22 @@ impl<const N: usize> Cursor<N> {
         self.numbers.map(|_| self.levels[0].block.columns_from(self.levels[0].at, columns))
     }
 
-    /// Passes so many of those.
+    /// Starts the disk on all the later leaves that share its leaf's parent, which would else be read one after
+    /// another. `hinted` is the parent for which that was last done.
+    pub fn hint_at_leaves(&self, file: &RunFile, hinted: &mut Option<Pointer>) {
+        let Some(parent) = self.levels.get(1).filter(|it| it.pointer != *hinted) else { return };
+        let mut buffer = vec![];
+        for mut tail in (parent.at + 1..parent.block.rows()).map(|row| parent.block.tail(row)) {
+            if let Ok(Pointer { offset, bytes, .. }) = Pointer::deserialize(&mut tail) {
+                buffer.resize(bytes.min(BLOCK_BYTES_MAX) as usize, 0);
+                // The read that waits for it will meet any error again.
+                let _ = file.source(Patience::CacheOnly).read(offset, &mut buffer);
+            }
+        }
+        *hinted = parent.pointer;
+    }
+
+    /// Passes so many of the [rest of its leaf](Self::rest_of_leaf).
     pub fn skip(&mut self, rows: usize, source: Source) -> io::Result<()> {
         let Some(more) = rows.checked_sub(1) else { return Ok(()) };
         self.levels[0].at += more;
