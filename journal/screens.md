@@ -1,0 +1,31 @@
+# One filter for a whole book
+
+## The problem
+Every new transfer must be shown to be in no run. With random ids it asked each run's sieve, at about 25 ns each, and a busy book has 10 to 30 runs.
+In a profile of `hot-debit` at 1,000,000/s, 10 s into the run, that was 17% of the hot lane and its largest item. One look in a thousand also led to a lookup of 10 µs.
+
+In [an aged ledger](aged-ledger.md) the same design wasted memory. A sieve has 21, 11, 5.3 or 2.7 bits for an id and nothing between, and each run's mistakes add to the union's.
+
+## The options
+
+| option | looks for an id | verdict |
+|---|---|---|
+| Make the union again whenever looks have cost as much | grows with the root of history | It also writes 2.7 bytes for every old id each time. On paper. |
+| One filter for each level, extended at checkpoints | 2 to 4 | Mistakes still add up. On paper. |
+| The lane adds each id to one filter, whose line it has just read | 1 | It moves a hash and a store to the scarcest thread. On paper. |
+| **A background thread adds each new run to one filter, while the lane reads it** | 1, and 2 for a moment | Built. |
+
+## The screen
+A *screen* is a sieve of any size, for all of a book's runs. It is in memory only, so no format changed.
+
+- **It is extended in place.** Its words are atomic, bits are only ever set, and each word keeps its parity at every moment. The next edition says how many decisions it stands for.
+  If the budget halves it meanwhile, the extension does not count and is made again.
+- **Debt decides who has one,** as it does for unions. A look at a second sieve is a debt. So followers and rising ids never make a screen, and a new leader starts on one within a few thousand transfers.
+- **It is made again** from the runs' tables of identities when it errs over 1% and a new one would err 30% less. With memory to spare that is each time that the book has grown three- or fourfold.
+- **It stands before the runs' sieves, and not beside them.** So the two kinds of mistake multiply. Its hash has other bits than theirs for that.
+- **Screens get five sixths of the budget,** shared by their books' sizes. A union no longer has a sieve.
+
+Two changes on the lane came with it:
+
+- A row that the screen lets through used to leave its section and wait for a search, even if the filter's line was in the page cache. The lane now reads cached lines itself. After a miss it leaves the next 64 to searches.
+- Each turn polled every waiting search. It now stops after 256 that have not ended.
