@@ -57,10 +57,10 @@ impl Survey<'_> {
         let holders = self.names(held.map(|it| it.0.into()).collect());
         (!holders.is_empty()).then(|| {
             format!(
-                "Groups are held on {holders}, whose time masters have heard of a newer cluster file, or \
+                "Groups are recovering on {holders}, whose time masters have heard of a newer cluster file, or \
                  do not answer. Start the masters, and give those nodes the newest file: that is always \
-                 safe. If that file is lost, and no held disk was emptied or restored from an older \
-                 copy, `meridian release` ends the wait. If one was, or if that is refused, see the \
+                 safe. If that file is lost, and no disk of theirs was emptied or rolled \
+                 back, `meridian release` ends the wait. If one was, or if that is refused, see the \
                  runbook, under \"Shards have no leader\"."
             )
         })
@@ -79,14 +79,14 @@ impl Survey<'_> {
         let groups = BTreeSet::from_iter(frozen).len();
         (groups > 0).then(|| {
             format!(
-                "{groups} groups have replicas that a write-off has frozen. Start its survivors if they \
+                "{groups} groups have replicas that a write-off has stopped. Start its survivors if they \
                  are down. If it was interrupted, run `meridian release --write-off` again, and name \
                  only the nodes that are still gone, which may be none."
             )
         })
     }
 
-    /// No replica is held, so a plain release has nothing to end.
+    /// No replica is recovering, so a plain release has nothing to end.
     fn lost_majorities(&self) -> Option<String> {
         let (mut groups, mut awaited) = (vec![], BTreeSet::new());
         for group in (0..self.cluster.groups).filter(|&it| self.leader(it).is_none()) {
@@ -119,17 +119,17 @@ impl Survey<'_> {
         let (holders, awaited) = (self.names(holders), self.names(awaited));
         let release = match may_release {
             true => {
-                "If you cannot, and no held disk was emptied or restored from an older copy, \
+                "If you cannot, and no recovering replica's disk was emptied or rolled back, \
                  `meridian release` ends the wait. If one was, or if that is refused,"
             }
             false => {
-                "No held replica would take a plain release now, though that can change in the \
+                "No recovering replica would accept a plain `meridian release` now, though that can change in the \
                  first seconds after a start. If the wait lasts,"
             }
         };
         (groups > 0).then(|| {
             format!(
-                "{groups} groups are held on {holders}, and wait for {awaited}, which may know of later \
+                "{groups} groups are recovering on {holders}, and wait for {awaited}, which may know of later \
                  transfers. {remedy} {release} it takes \
                  `meridian release --write-off` of the nodes that are switched off or have lost their \
                  data."
@@ -163,7 +163,7 @@ impl Survey<'_> {
         if replica.logged_epoch > self.cluster.epoch {
             format!(", which needs epoch {} of the cluster file", replica.logged_epoch)
         } else if self.is_left_frozen(replica) {
-            ", frozen by a write-off".into()
+            ", stopped by a write-off".into()
         } else if replica.waiting_for.is_empty() {
             why
         } else {

@@ -44,5 +44,5 @@ fn advice() -> String {
 
 #[test]
 fn no_release_is_advised_of_an_emptied_disk() {
-    assert!(advice().contains("no held disk was emptied"));
+    assert!(advice().contains("no recovering replica's disk was emptied"));
 }

@@ -196,7 +196,7 @@ fn verdict(
         ),
         count if refused == 0 => bail!(
             "{count} groups still have no leader, although a replica of each was released. Where another \
-             is still held, mend what made its node refuse, and try again. Otherwise the election may \
+             is still recovering, fix what made its node refuse, and try again. Otherwise the election may \
              just be slow; see `meridian status --wait led`"
         ),
         _ => bail!(

@@ -377,7 +377,7 @@ fn render(report: &Report) -> String {
         "DISK",
         "SHARDS LED",
         "REPLICAS",
-        "HELD",
+        "RECOVERING",
         "STATE",
     ];
     let mut text = table(header, nodes) + "\n";

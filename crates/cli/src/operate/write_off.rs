@@ -22,7 +22,7 @@ use meridian_timekeeper::fence;
 use super::release::{Args, GROUPS_SHOWN, await_leaders, is_led, names, report};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
-const RESUME: &str = "Replicas may stay frozen until you run this command again";
+const RESUME: &str = "Replicas may stay stopped until you run this command again";
 
 pub fn run(args: &Args, lost: &[String]) -> Result<()> {
     // Only the newest file names every node that may hold a copy, and a parted one may name others.
@@ -323,7 +323,7 @@ fn refusal(survey: &Survey, refusal: Refusal) -> String {
 fn setback(survey: &Survey, setback: Setback) -> String {
     let (node, what) = match setback {
         Setback::MovedOn(node) => {
-            (node, "has restarted, heard from a returning node or been frozen by another command")
+            (node, "has restarted, heard from a returning node or been stopped by another command")
         }
         Setback::Returned(node) => {
             (node, "has come up with a copy, so leave it out of --write-off")

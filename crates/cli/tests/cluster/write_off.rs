@@ -118,7 +118,7 @@ fn an_interrupted_write_off_whose_nodes_return_is_finished_without_accepting_any
 
     ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.start(name).unwrap());
     eventually("all answer", || cluster.surveyor().survey().nodes.iter().all(Result::is_ok));
-    cluster.run("status").fails(1, "a write-off has frozen");
+    cluster.run("status").fails(1, "a write-off has stopped");
     assert!(cluster.run("release --write-off").succeeds().contains("groups lose nothing, unless"));
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
