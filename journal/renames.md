@@ -18,6 +18,21 @@ The journal keeps the words of its day, and the tables below translate them.
 - The models keep their words, and many comments in `commit` and `replication` still say "tenure" or "bid". `Report`, `Place`, `Vote` and `Run` each still name several types.
 - The tests' new names were made from their old names, their neighbours and their comments, and only some were checked against their bodies.
 
+## The manual's words
+
+For 0.5.0 the manual was rewritten, since it had grown to 51,000 words and five words in it had several meanings each. It is now divided by reader. It leaves out what `--help`, the `.proto` files and the modules' headers already say.
+The pages kept their names and nearly all their headings, because messages, alerts and this journal point to them.
+
+| the word now means only | its other meaning became |
+|---|---|
+| *freeze:* of a wallet | A machine is *suspended*, and a write-off *stops* a replica. |
+| *reference:* a payment's text | A *simulated source* of time. |
+| *held:* of money | A replica is *recovering*. |
+| *release:* of the software | A *forced rejoin*. |
+| *terms:* of a wallet | Always *Raft term*. |
+
+A disk that was "put back" is now *rolled back*. The commands `release`, `reference` and `fault freeze`, and the role `held` in JSON and the metrics, keep their names, since scripts use them.
+
 ## Identifiers
 
 Variables and fields that are named after a type followed it. An old name that stands twice had two meanings.
