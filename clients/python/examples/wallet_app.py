@@ -1,5 +1,7 @@
 """A wallet app and its marketplace, from sign-up to the day's close, with no store but the ledger.
 
+    openssl genpkey -algorithm ed25519 -out seal.key
+    openssl pkey -in seal.key -pubout -out seal.pub
     meridian dev                        # prints its cluster file
     python wallet_app.py CLUSTER_FILE   # plays one day
 
@@ -13,6 +15,7 @@ import subprocess
 import uuid
 from collections.abc import Iterator
 from datetime import timedelta
+from pathlib import Path
 from typing import Any
 
 import meridian
@@ -110,19 +113,43 @@ class App:
                 yield f"{name} {event.outcome.reason} {' '.join(event.transfer.keys)}"
 
 
-def close_the_day(command: str, cluster: str, after: int, until: int, to: str) -> Any:
-    """Writes each leg for the accountants, and gives the totals by class."""
-    period = ["--cluster", cluster, "--after", str(after), "--until", str(until), "--json"]
-    subprocess.run([command, "export", "--to", to, *period], check=True, capture_output=True)
-    return json.loads(subprocess.check_output([command, "totals", *period]))["classes"]
+class BackOffice:
+    """The jobs that the `meridian` command does. Its keys and results are files in one folder."""
+
+    def __init__(self, command: str, cluster: str, folder: Path) -> None:
+        self.command, self.cluster, self.folder = command, cluster, folder
+
+    def _run(self, *words: object) -> bytes:
+        return subprocess.check_output([self.command, *map(str, words), "--json"])
+
+    def close_the_day(self, after: int, until: int) -> Any:
+        """Seals the day, writes each leg for the accountants, and gives the totals by class."""
+        end = "--cluster", self.cluster, "--until", until
+        key = self.folder / "seal.key"
+        self._run("seal", "--seals", self.folder / "seals", "--key-file", key, *end)
+        self._run("export", "--to", self.folder / "legs.csv", "--after", after, *end)
+        return json.loads(self._run("totals", "--after", after, *end))["classes"]
+
+    def receipt(self, owner: int, id: int, deadline: int) -> Path:
+        """Proves what became of an operation, or that it never committed by its deadline."""
+        path = self.folder / f"receipt-{owner}-{id}.json"
+        identity = "--owner", owner, "--id", uuid.UUID(int=id), "--valid-until", deadline
+        path.write_bytes(self._run("receipt", "--seals", self.folder / "seals", *identity))
+        return path
+
+    def verify(self, receipt: Path) -> str:
+        """Anyone who has the public key can do this."""
+        said = self._run("verify", "--public-key", self.folder / "seal.pub", receipt)
+        return str(json.loads(said)["receipts"][0]["outcome"])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster")
     parser.add_argument("--command", default="meridian", help="the path of that program")
-    parser.add_argument("--export", default="legs.csv", help="where the day's legs are written")
+    parser.add_argument("--folder", type=Path, default=".", help="for the keys, seals and export")
     options = parser.parse_args()
+    office = BackOffice(options.command, options.cluster, options.folder)
     with meridian.Client(options.cluster, role="operator") as ledger:
         morning, app = ledger.balances([]).timestamp, App(ledger)
         ada = app.sign_up(uuid.UUID("0193a5f2-7c1e-7b6a-9f00-5d2c8e41b7aa"))
@@ -142,8 +169,10 @@ def main() -> None:
         close = ledger.balances([]).timestamp
         for line in app.fraud_alerts(morning, close):
             print("alert:", line)
-        for row in close_the_day(options.command, options.cluster, morning, close, options.export):
+        for row in office.close_the_day(morning, close):
             print("close:", row["class"], row["debits"], row["credits"], row["closing"])
+        for cause in "order:17 capture", "order:18", "order:19":
+            print("receipt:", office.verify(office.receipt(app.wallet(cafe), id_of(cause), close)))
         print("payout:", app.pay_out(cafe, close))
 
 

@@ -21,8 +21,8 @@ def cluster():
         ledger.terminate()
 
 
-def play(cluster, export):
-    arguments = [APP, cluster, "--command", os.environ["MERIDIAN"], "--export", export]
+def play(cluster, folder):
+    arguments = [APP, cluster, "--command", os.environ["MERIDIAN"], "--folder", folder]
     said = {}
     for line in subprocess.check_output([sys.executable, *arguments], text=True).splitlines():
         job, text = line.split(": ", 1)
@@ -31,7 +31,9 @@ def play(cluster, export):
 
 
 def test_a_day_needs_no_other_store_and_can_be_played_again(cluster, tmp_path):
-    day = play(cluster, tmp_path / "first.csv")
+    for line in "genpkey -algorithm ed25519 -out seal.key", "pkey -in seal.key -pubout -out seal.pub":
+        subprocess.run(["openssl", *line.split()], cwd=tmp_path, check=True)
+    day = play(cluster, tmp_path)
     assert day["top-up"] == ["confirmed", "confirmed", "cap"]
     assert day["card"] == ["confirmed", "limit"]
     assert day["capture"] == ["confirmed"]
@@ -56,11 +58,12 @@ def test_a_day_needs_no_other_store_and_can_be_played_again(cluster, tmp_path):
         "income 0 120 120",
         "merchant 1000 5880 4880",
     ]
-    with open(tmp_path / "first.csv") as legs:
+    assert day["receipt"] == ["confirmed", "declined", "absent"]
+    with open(tmp_path / "legs.csv") as legs:
         assert sum("order:17" in leg["keys"] for leg in csv.DictReader(legs)) >= 5
 
-    again = play(cluster, tmp_path / "second.csv")
-    for job in "top-up", "card", "capture", "refund", "statement", "support":
+    again = play(cluster, tmp_path)
+    for job in "top-up", "card", "capture", "refund", "statement", "support", "receipt":
         assert again[job] == day[job]
     assert day["payout"] + again["payout"] == ["4880", "0"]
     assert "customer 0 0 25000" in again["close"]

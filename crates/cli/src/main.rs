@@ -12,6 +12,7 @@ mod measure;
 mod node;
 mod numbers;
 mod operate;
+mod receipts;
 mod wallet_words;
 
 use std::process::ExitCode;
@@ -101,6 +102,10 @@ enum Command {
     // The client API.
     #[command(flatten)]
     Ledger(ledger::Command),
+    /// Prove from the seals that an operation has an outcome, or that it never committed by its deadline.
+    Receipt(receipts::ReceiptArgs),
+    /// Check receipts and seals, and the order of two payments, with only a public key.
+    Verify(receipts::VerifyArgs),
     // Measuring and checking.
     /// Send open-loop load, measure it, and check every answer.
     Bench(bench::Args),
@@ -157,6 +162,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Clock(args) => clock::show(args),
         // The client API.
         Command::Ledger(command) => ledger::run(command),
+        Command::Receipt(args) => receipts::receipt(args),
+        Command::Verify(args) => receipts::verify(args),
         // Measuring and checking.
         Command::Bench(args) => bench::run(args),
         Command::BenchMerge(args) => bench::merge(args),
@@ -179,6 +186,7 @@ fn with_names_looked_up(command: Command) -> anyhow::Result<Command> {
     }
     match command {
         Command::Token(args) => args.look_up_names()?,
+        Command::Receipt(args) => args.look_up_names()?,
         _ => ledger::look_up_names(&Cli::command().get_matches())?,
     }
     Ok(parse().command)

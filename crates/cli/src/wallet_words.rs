@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use meridian_client::{Client, Error};
+use meridian_cluster::ClusterFile;
 use meridian_model::{WalletId, candidates, check_name};
 
 thread_local! {
@@ -31,6 +32,14 @@ pub fn need_looking_up() -> bool {
 #[derive(Debug, thiserror::Error)]
 #[error("no wallet is named @{0}")]
 pub struct NoSuchName(pub String);
+
+/// For a command that has no client of its own.
+pub fn look_up_in(cluster: &ClusterFile) -> anyhow::Result<()> {
+    meridian_fleet::block_on(async {
+        let client = Client::new(cluster, Default::default())?;
+        Ok(look_up(&client).await??)
+    })
+}
 
 pub async fn look_up(client: &Client) -> Result<Result<(), NoSuchName>, Error> {
     let unknown = || {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_api::pb::CutLinksRequest;
-use meridian_cluster::{Change, ClusterFile, FILE_NAME, LocalLayout};
+use meridian_cluster::{Change, ClusterFile, FILE_NAME, LocalLayout, Restored};
 use meridian_model::NodeId;
 use rustix::process::Signal;
 
@@ -45,16 +45,17 @@ impl Fleet {
         base_port: Option<u16>,
         lifetime: Lifetime,
     ) -> Result<Self> {
-        Self::create_with(binary, folder, layout, base_port, lifetime, Self::format_founders)
+        Self::create_with(binary, folder, layout, base_port, lifetime, None, Self::format_founders)
     }
 
-    /// The same, with another way to make the data folders.
+    /// The same, with another way to make the data folders, such as from this point of a backup.
     pub fn create_with(
         binary: &Path,
         folder: &Path,
         layout: &LocalLayout,
         base_port: Option<u16>,
         lifetime: Lifetime,
+        restored: Option<Restored>,
         format: impl FnOnce(&Self) -> Result<()>,
     ) -> Result<Self> {
         let folder = std::path::absolute(folder)?;
@@ -71,7 +72,7 @@ impl Fleet {
             layout.ports()
         );
         // The file gets its name last, so that a half-made cluster is never mistaken for a whole one.
-        let mut cluster = layout.found(&folder, base_port);
+        let mut cluster = ClusterFile { restored, ..layout.found(&folder, base_port) };
         cluster.validate()?;
         let path = std::mem::replace(&mut cluster.path, folder.join("founding.toml"));
         cluster.create()?;

@@ -21,6 +21,17 @@ impl LineKind {
     pub const ALL: [Self; 6] =
         [Self::Transfer, Self::Refund, Self::Hold, Self::Capture, Self::Void, Self::Terms];
 
+    pub fn of(transfer: &Transfer) -> Self {
+        match transfer.kind() {
+            None | Some(Kind::Transfer { refunds: None, .. }) => Self::Transfer,
+            Some(Kind::Transfer { .. }) => Self::Refund,
+            Some(Kind::Hold { .. } | Kind::Replace { .. }) => Self::Hold,
+            Some(Kind::Capture { .. } | Kind::CaptureWithTip { .. }) => Self::Capture,
+            Some(Kind::Void { .. }) => Self::Void,
+            Some(Kind::Amend { .. }) => Self::Terms,
+        }
+    }
+
     /// As commands spell it.
     pub fn name(self) -> &'static str {
         match self {
@@ -50,17 +61,9 @@ pub struct LineDetails {
 impl LineDetails {
     /// `transfer` has been planned.
     pub fn of(transfer: &Transfer, wallet: WalletId) -> Self {
-        let kind = match transfer.kind() {
-            None | Some(Kind::Transfer { refunds: None, .. }) => LineKind::Transfer,
-            Some(Kind::Transfer { .. }) => LineKind::Refund,
-            Some(Kind::Hold { .. } | Kind::Replace { .. }) => LineKind::Hold,
-            Some(Kind::Capture { .. } | Kind::CaptureWithTip { .. }) => LineKind::Capture,
-            Some(Kind::Void { .. }) => LineKind::Void,
-            Some(Kind::Amend { .. }) => LineKind::Terms,
-        };
         let action = transfer.operation.as_ref().map(|it| it.plan.action_on(wallet));
         Self {
-            kind,
+            kind: LineKind::of(transfer),
             counterparty: counterparty(transfer, wallet),
             held_change: action.map_or(0, |it| it.held_change()),
             original: transfer.original(),

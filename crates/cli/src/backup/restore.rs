@@ -164,7 +164,8 @@ impl Restore {
         base_port: Option<u16>,
     ) -> Result<Fingerprint> {
         let mut fingerprint = Fingerprint::default();
-        let created = layout.create_with(dir, base_port, Lifetime::Detached, |fleet| {
+        let origin = Some(restored(&self.series, self.at));
+        let created = layout.create_with(dir, base_port, Lifetime::Detached, origin, |fleet| {
             let cluster = fleet.cluster();
             block_on(self.build(cluster, 0..cluster.nodes.len() as NodeId))
                 .map(|it| fingerprint = it)

@@ -6,11 +6,11 @@
 mod content;
 mod details;
 mod feed;
-mod finance;
+pub mod finance;
 mod find;
 pub mod half_applied;
 mod import;
-mod json;
+pub mod json;
 mod limits;
 mod list;
 mod names;
@@ -18,6 +18,7 @@ mod open;
 mod pay;
 mod read;
 mod reconcile;
+mod seal;
 mod sink;
 pub mod times;
 mod totals;
@@ -73,6 +74,8 @@ pub enum Command {
     Export(finance::Export),
     /// Give a period's opening balance, debits, credits and closing balance, by currency and class.
     Totals(totals::Totals),
+    /// Close a period: sign a hash tree over its outcomes, chained to the last seal.
+    Seal(seal::Seal),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -95,6 +98,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Audit(args) => args.run().await,
             Command::Export(args) => args.run().await,
             Command::Totals(args) => args.run().await,
+            Command::Seal(args) => args.run().await,
         }
     })
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use meridian_api::pb::group_status::Role;
-use meridian_cluster::{ClusterFile, Error, FILE_NAME, LocalLayout, default_lanes};
+use meridian_cluster::{ClusterFile, Error, FILE_NAME, LocalLayout, Restored, default_lanes};
 use meridian_fleet::{Fleet, Goal, Lifetime, Surveyor, block_on};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -75,7 +75,7 @@ impl LayoutArgs {
             "a restore is filling {}, or was killed: let it end, or empty the folder and restore again",
             folder.display()
         );
-        self.create_with(folder, base_port, lifetime, Fleet::format_founders)
+        self.create_with(folder, base_port, lifetime, None, Fleet::format_founders)
     }
 
     pub fn create_with(
@@ -83,13 +83,15 @@ impl LayoutArgs {
         folder: &Path,
         base_port: Option<u16>,
         lifetime: Lifetime,
+        restored: Option<Restored>,
         format: impl FnOnce(&Fleet) -> Result<()>,
     ) -> Result<Fleet> {
         let layout = self.layout();
         let why = "a timestamp needs the clocks of two nodes; the least is --nodes 2 --replicas 1";
         ensure!(layout.nodes >= 2, Usage(why.to_owned()));
         let binary = std::env::current_exe()?;
-        let created = Fleet::create_with(&binary, folder, &layout, base_port, lifetime, format);
+        let created =
+            Fleet::create_with(&binary, folder, &layout, base_port, lifetime, restored, format);
         created.map_err(|error| match error.downcast_ref() {
             // It was never written, so there is no file to blame.
             Some(Error::Faulty { problem, .. }) => {

@@ -182,11 +182,7 @@ fn publish_for(
 
 impl Args {
     pub fn look_up_names(&self) -> Result<()> {
-        let cluster = self.common.load_file()?;
-        meridian_fleet::block_on(async {
-            let client = meridian_client::Client::new(&cluster, Default::default())?;
-            Ok(crate::wallet_words::look_up(&client).await??)
-        })
+        crate::wallet_words::look_up_in(&self.common.load_file()?)
     }
 }
 

@@ -69,6 +69,7 @@ mod restores;
 mod retries;
 mod revocations;
 mod rotation;
+mod seals;
 mod searching;
 mod seen;
 mod shares;

@@ -1,0 +1,114 @@
+//! Seals through a restore and a write-off. `checkers/integrations` checks receipts with other tools.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::backup::restore;
+use crate::half_applied::{start_with_groups_apart, write_off};
+use crate::harness::{Cluster, Ran, assert_sound, meridian, nanos};
+
+/// A folder with a pair of keys.
+struct Office(TempDir);
+
+impl Office {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        for line in ["genpkey -algorithm ed25519 -out key", "pkey -in key -pubout -out public"] {
+            let mut openssl = Command::new("openssl");
+            Ran(openssl.args(line.split(' ')).current_dir(&folder).output().unwrap()).succeeds();
+        }
+        Self(folder)
+    }
+
+    fn path(&self, name: &str) -> String {
+        self.0.path().join(name).display().to_string()
+    }
+
+    fn seal(&self, cluster: &Cluster, flags: &str) -> Ran {
+        let (seals, key) = (self.path("seals"), self.path("key"));
+        cluster.run(&format!("seal --seals {seals} --key-file {key} --json --timeout 2m {flags}"))
+    }
+
+    fn receipt(&self, flags: &str) -> Ran {
+        meridian(&format!("receipt --seals {} {flags}", self.path("seals")))
+    }
+
+    fn verify(&self, flags: &str) -> Ran {
+        let receipt = self.path("receipt");
+        fs::write(&receipt, self.receipt(flags).json().to_string()).unwrap();
+        meridian(&format!("verify --json --public-key {} {receipt}", self.path("public")))
+    }
+
+    fn proved(&self, flags: &str) -> Value {
+        self.verify(flags).json()["receipts"][0].take()
+    }
+}
+
+#[test]
+fn a_chain_goes_on_after_a_restore_to_another_layout_and_says_what_that_lost() {
+    let (old, office) = (Cluster::start(), Office::new());
+    let traffic = old.load_at(1_000, 3);
+    old.run("open 5001-5002 --balance 100").succeeds();
+    old.run("hold --id 1 --expires 1h --key order 5001:-60 5002:60").succeeds();
+    old.run("capture --id 2 --hold 5001:1").succeeds();
+    old.run("transfer --id 3 --refunds 5001:2 5002:-61 5001:61").fails(1, "exceeded");
+    old.run("wallet set 5001 --id 4 --debit-limit 500/24h").succeeds();
+    office.seal(&old, "").succeeds();
+    assert_sound(traffic);
+    let kept = office.seal(&old, "").json();
+    let backup = office.path("backup");
+    let restored = nanos(&old.run(&format!("backup --to {backup} --json")).json()["ts"]);
+    let lost = old.pay(5, &[(5001, -1), (5002, 1)]).timestamp;
+    office.seal(&old, "").succeeds();
+    drop(old);
+
+    let new = restore(backup.as_ref(), &format!("--at {restored} --shards 5"));
+    let captured = office.proved("--owner 5001 --id 2");
+    fs::remove_file(office.path("seals/000001.outcomes")).unwrap();
+    office.receipt("--owner 5001 --id 2").fails(1, "--recheck");
+    office.seal(&new, "").fails(1, "in the seals [3]");
+    let sealed = office.seal(&new, "--accept-changes").json();
+    assert_eq!((&sealed["number"], &sealed["rechecked"]), (&4.into(), &2.into()));
+    assert_eq!(office.proved("--owner 5001 --id 2"), captured);
+    office.verify("--owner 5001 --id 5").fails(1, "seal 4 declares");
+    let never = |deadline| format!("--owner 5001 --id 6 --valid-until {deadline}");
+    assert_eq!(office.proved(&never(nanos(&kept["ts"])))["outcome"], "absent");
+    office.receipt(&never(lost.as_nanos())).fails(1, "has changed that time");
+    office.receipt(&never(nanos(&sealed["ts"]))).fails(1, "may lack outcomes");
+
+    // A chain that begins on the restored cluster cannot know what the old one confirmed.
+    let late = Office::new();
+    late.seal(&new, "").succeeds();
+    late.receipt(&format!("--owner 5001 --id 5 --valid-until {lost}"))
+        .fails(1, "may lack outcomes");
+}
+
+#[test]
+fn a_payment_that_a_write_off_has_lost_is_never_proved_absent() {
+    let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
+    let (unaware, witness) = (Office::new(), Office::new());
+    for office in [&unaware, &witness] {
+        office.seal(&cluster, "").succeeds();
+    }
+    cluster.fleet.kill(&survivor).unwrap();
+    let paid = cluster.pay(2, &[(1, -9), (bob, 9)]).timestamp;
+    witness.seal(&cluster, "").succeeds();
+    assert_eq!(witness.proved("--owner 1 --id 2")["outcome"], "confirmed");
+    write_off(&mut cluster, [&one, &two], &survivor);
+
+    let doubt_until = nanos(&unaware.seal(&cluster, "").json()["doubt_until"]);
+    unaware
+        .receipt(&format!("--owner 1 --id 2 --valid-until {paid}"))
+        .fails(1, "may lack outcomes");
+    let next = unaware.seal(&cluster, "").json();
+    let (after, until) = (doubt_until, nanos(&next["ts"]));
+    let absent = unaware.proved(&format!("--owner 1 --id 3 --after {after} --valid-until {until}"));
+    assert_eq!((nanos(&absent["after"]), nanos(&absent["until"])), (after, until));
+
+    witness.seal(&cluster, "").fails(1, "in the seals [2]");
+    witness.seal(&cluster, "--accept-changes").succeeds();
+    witness.verify("--owner 1 --id 2").fails(1, "seal 3 declares");
+}
