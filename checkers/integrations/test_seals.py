@@ -6,6 +6,7 @@ import subprocess
 import time
 
 import pytest
+
 from check_receipt import check
 
 NEVER = "--owner", 2, "--id", 404

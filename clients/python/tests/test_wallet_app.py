@@ -31,7 +31,10 @@ def play(cluster, folder):
 
 
 def test_a_day_needs_no_other_store_and_can_be_played_again(cluster, tmp_path):
-    for line in "genpkey -algorithm ed25519 -out seal.key", "pkey -in seal.key -pubout -out seal.pub":
+    for line in (
+        "genpkey -algorithm ed25519 -out seal.key",
+        "pkey -in seal.key -pubout -out seal.pub",
+    ):
         subprocess.run(["openssl", *line.split()], cwd=tmp_path, check=True)
     day = play(cluster, tmp_path)
     assert day["top-up"] == ["confirmed", "confirmed", "cap"]
