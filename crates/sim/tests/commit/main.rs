@@ -17,6 +17,7 @@ mod invalid;
 mod known_bugs;
 mod late_decline;
 mod late_draws;
+mod limits_and_write_offs;
 mod lost_holds;
 mod lost_votes;
 mod missed_aborts;

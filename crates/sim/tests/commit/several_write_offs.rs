@@ -37,6 +37,13 @@ struct Search {
     told: Vec<String>,
 }
 
+pub fn rows(story: &mut Story, wallet: WalletId, scan: Scan) -> Rows {
+    let (group, at) = (story.world.topology().sharding.group_of(wallet), story.world.now());
+    let call = story.ask(group, Request::Scan { group, at, scan, limit: 1_000 });
+    let Reply::Page(page) = story.reply(call) else { panic!("it has no page") };
+    page.rows
+}
+
 impl Search {
     fn below(&mut self, bound: usize) -> usize {
         self.dice += 1;
@@ -45,10 +52,6 @@ impl Search {
 
     fn one_of<T: Copy>(&mut self, all: &[T]) -> T {
         all[self.below(all.len())]
-    }
-
-    fn group_of(&self, wallet: WalletId) -> GroupId {
-        self.story.world.topology().sharding.group_of(wallet)
     }
 
     fn apply(&mut self, owner: WalletId, kind: Kind) -> (Identity, Option<Outcome>) {
@@ -62,18 +65,11 @@ impl Search {
         }
     }
 
-    fn rows(&mut self, wallet: WalletId, scan: Scan) -> Rows {
-        let (group, at) = (self.group_of(wallet), self.story.world.now());
-        let call = self.story.ask(group, Request::Scan { group, at, scan, limit: 1_000 });
-        let Reply::Page(page) = self.story.reply(call) else { panic!("it has no page") };
-        page.rows
-    }
-
     fn note_lost_draws(&mut self) {
         let mut found = BTreeSet::new();
         for wallet in self.wallets.clone() {
             let scan = Scan::Statement { wallet, after: Position::end_of(Timestamp::ZERO) };
-            let Rows::Statement(lines) = self.rows(wallet, scan) else { panic!() };
+            let Rows::Statement(lines) = rows(&mut self.story, wallet, scan) else { panic!() };
             found.extend(lines.iter().filter(|it| it.change != 0).map(|it| it.position.identity));
         }
         let draws = self.originals.iter().flat_map(|it| &it.draws).map(|it| it.0);
@@ -82,7 +78,7 @@ impl Search {
 
     fn is_held_by(&mut self, wallet: WalletId, hold: Identity) -> bool {
         let scan = Scan::Holds { wallet, after: Position::end_of(Timestamp::ZERO) };
-        let Rows::Holds(holds) = self.rows(wallet, scan) else { panic!() };
+        let Rows::Holds(holds) = rows(&mut self.story, wallet, scan) else { panic!() };
         holds.iter().any(|it| it.hold == hold)
     }
 
@@ -221,7 +217,7 @@ fn search(seed: u64, disks_return: bool, old_rounds: u64) -> Ending {
 }
 
 /// `SEEDS=100..200` tries others.
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     let range = std::env::var("SEEDS").unwrap_or("100..112".into());
     let (first, end) = range.split_once("..").expect("SEEDS is a range");
     first.parse().unwrap()..end.parse().unwrap()
