@@ -5,6 +5,7 @@ use meridian_sim::{Fault, Loss, Violation, Weather, play_the_operator};
 use meridian_time::Span;
 
 use crate::operations::{capture, hold, pay, refund};
+use crate::repairs::story_of_release_0_4;
 use crate::story::{Ending, MOMENT, SECOND, Story};
 
 /// 6 of 9 are drawn, and then the owner's group is written off. Returns why draws of 4 and of 3 are declined,
@@ -85,10 +86,10 @@ fn a_draw_that_only_its_late_posting_has_kept_still_counts() -> Ending {
 
 /// The courier owns a refund of 6 out of 9. The payer's group loses its leg, and is resumed while it cannot reach the
 /// courier's. If it posts a late copy, it is cut off again before it has been told of the leg that it lost.
-#[test]
-fn a_late_note_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
+/// An old release is then upgraded.
+fn draw_before_reconciling(is_old: bool) -> Ending {
     for seed in 1..=6 {
-        let mut story = Story::begin(seed)?;
+        let mut story = if is_old { story_of_release_0_4(seed)? } else { Story::begin(seed)? };
         let ([shop], [payer], [courier]) =
             (story.open(0, [100]), story.open(1, [100]), story.open(2, [100]));
         let paid = story.apply(shop, pay(&[(shop, 9), (payer, -18), (courier, 9)]));
@@ -131,6 +132,12 @@ fn a_late_note_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
         while story.count("legs_posted_late") == 0 && story.world.now() < end {
             story.wait(Span::from_micros(100))?;
         }
+        if is_old {
+            cut_off(&mut story);
+            story.wait(SECOND)?;
+            story.stop(&Vec::from_iter(story.world.node_ids()));
+            story.world.put_safeguard_back();
+        }
         story.start_all(&shops[..2]);
         cut_off(&mut story);
         for _ in 0..3 {
@@ -139,7 +146,19 @@ fn a_late_note_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
         }
         story.world.inject(Fault::Mend);
         story.wait(SECOND * 15)?;
-        assert_eq!([4, 3].map(|it| draw(&mut story, it)), [Some(Reason::Exceeded), None]);
+        let reasons = [4, 3].map(|it| draw(&mut story, it));
+        assert_eq!(reasons, [Some(Reason::Exceeded), None], "the refund does not count once");
     }
     Ok(())
+}
+
+#[test]
+fn a_late_note_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
+    draw_before_reconciling(false)
+}
+
+#[test]
+#[should_panic(expected = "the refund does not count once")]
+fn known_bug_a_late_note_of_release_0_4_counts_twice() {
+    draw_before_reconciling(true).unwrap();
 }

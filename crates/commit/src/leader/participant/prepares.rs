@@ -5,7 +5,7 @@
 //! its vote only once the credits that it spends are committed.
 
 use meridian_model::{Endpoint, Invalid, Leg, Reason};
-use meridian_protocol::ports::{Book, Safeguard};
+use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_gone_back;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
@@ -152,7 +152,7 @@ impl<B: Book> Leader<'_, B> {
         // An owner that we await may have to [ask us again](crate::leader::repair::histories) what it has lost.
         if self.is_full_for_remote_attempts()
             || self.ledger.state.agreement.awaited.contains_key(&attempt.owner)
-                && self.lane.turn.keeps(Safeguard::Aftermath)
+                && self.makes_repairs()
             || prepare.plan.as_ref().is_some_and(|it| !self.admits_plan(attempt, prepare, it))
         {
             return self.vote(from, attempt, Vote::Busy);

@@ -141,7 +141,7 @@ impl<B: Book> Leader<'_, B> {
         if self.lane.turn.keeps(Safeguard::Aftermath) {
             self.leadership.log_agreement(AgreementRecord::PostedLate(position));
         }
-        if let Some(note) = body.note() {
+        if let Some(note) = body.note().filter(|_| self.makes_repairs()) {
             self.leadership.log_agreement(AgreementRecord::NotedLate { position, confirmed, note });
         }
     }

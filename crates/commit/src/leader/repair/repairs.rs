@@ -63,7 +63,7 @@ impl Leadership {
 
 impl<B: Book> Leader<'_, B> {
     /// False only in the simulator, which so writes logs as earlier releases did.
-    pub(super) fn makes_repairs(&self) -> bool {
+    pub(crate) fn makes_repairs(&self) -> bool {
         self.lane.turn.keeps(Safeguard::Aftermath) && self.lane.turn.keeps(Safeguard::Repairs)
     }
 
