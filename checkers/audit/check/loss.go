@@ -153,6 +153,7 @@ func (c *checker) post(postings *record.Event, requests []*record.Event) map[rec
 func (c *checker) survivor(loss *record.Event, s *story, commit record.Commit, hasPostings, isWhole bool) {
 	var told *record.Event
 	isEarlier, isLater, wasLost := false, true, false
+	isFromBefore := slices.ContainsFunc(s.tries, func(e *record.Event) bool { return e.Result == record.Confirmed && e.TS < loss.End && !isWhole })
 	for _, e := range s.tries {
 		before, after := e.End < loss.Start, loss.End < e.Start
 		isEarlier = isEarlier || before && e.Result.IsOutcome()
@@ -161,6 +162,9 @@ func (c *checker) survivor(loss *record.Event, s *story, commit record.Commit, h
 		if e.IsHalfApplied() {
 			lacksOutcome, lacksLegs := hasPostings && commit.TS == 0, commit.TS != 0 && !isWhole
 			c.require(HalfApplied, lacksOutcome || lacksLegs, e, commit)
+		}
+		if after && (e.Result == record.Nothing || e.Result == record.Invalid) {
+			c.require(HalfApplied, !hasPostings || !isFromBefore, e, "it has postings")
 		}
 		if !e.Result.IsOutcome() || !before && !after {
 			continue

@@ -282,6 +282,7 @@ func (l *Load) try(i *intent, streamed bool, retries int) {
 			i.doubted.Store(true)
 			if e.IsHalfApplied() && l.Lossy.Load() {
 				i.final.Store(true)
+				l.send(record.Event{Op: record.OpLookup, Transfer: i.Transfer}, false, nil)
 			}
 		default:
 			i.refused.Store(true)
