@@ -3,13 +3,6 @@
 The bugs that have been shown, and are not mended, are [the known issues](../docs/known-issues.md). The targets of speed that are missed are in [performance](../docs/performance.md) and [scale](../docs/scale.md).
 This page has the rest. Most of it comes from reading the code or from one run, and has not been tried again since its entry was written.
 
-## Could give a wrong answer, by argument
-None of these has been tried.
-
-- A leader that misses a breach takes transfers until a follower has applied it.
-- A note that 0.4.0 posted late may still [count twice](bugs/late-draw-counted-twice.md), and cause a wrong decline, if the upgrade and a second write-off both come before its group has reconciled.
-- `restore --name` passes over a `.end` note that appears after `init --from`.
-
 ## Could stop or slow something
 - 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.
 - In one of 288 seeds in which a node kept losing archived objects amid other faults, a refund never ended. It was not traced.
@@ -40,13 +33,14 @@ None of these has been tried.
 | what was reported | what was tried |
 |---|---|
 | A ring of six across regions waits over 1.18 s, in 7 seeds of 40. | Seeds 1 to 80 of that test waited 1.04 to 1.10 s. |
+| A leader that misses a breach takes transfers until a follower has applied it. | `disks/divergence.rs` shows that it stops within 100 ms. The time before that is the known issue of a leader that miscounts. |
+| `restore --name` passes over a `.end` note that appears after `init --from`. | With such a note written by hand, it refuses as `restore --dir` does. |
 | A node refuses most requests for a group with two disks at over 400 ms. | At 500 ms, twelve transfers in turn were all confirmed. |
 
 ## Checks that are missing or weak
 - `restart.pml` finds no fault with `FORGETS_RESTARTS` among five trusted masters, at the size that it can explore. So that rule rests on [argument](trusted-masters.md) alone.
 - In the test of a few starved payers, seed 9 serves 59% of the merchant's reads, and the listed bug does not explain it.
 - The known bug of a kill under a heavy load is satisfied by a pause too, so it may never come to its kill.
-- One audit of the upgrade, on a busy machine, found 0.4.0's time 22 to 27 ms behind the recorder's until the upgrade. Its references probably took their first time under load, but that is not proved.
 - The simulator's books are mostly too small to have parts, so few seeds crash or rot beside them.
 - No master has followed a real PTP device.
 - `bench` excuses every unknown hold or transfer, even after its original was confirmed. No seed loses an archived object for good.

@@ -20,6 +20,8 @@ But the group knows the true timestamp as it posts, since the owner's Commit has
 The search above remains for notes of 0.4.0. The test is `a_late_note_counts_once_although_its_group_has_yet_to_reconcile`. No test makes two draws share a timestamp.
 Since then a group [prepares nothing for an owner that it awaits](captures-lost-in-turn.md#a-disk-that-returns), so that scene no longer leads to a late posting either.
 
+**A note of 0.4.0 does count twice** in that scene, if the upgrade comes just before the second write-off. `known_bug_a_late_note_of_release_0_4_counts_twice` shows it, since the simulator's 0.4.0 now lacks both of those rules. It is left open: it takes two write-offs that lose data, and only ever declines.
+
 **The cost** of the first fix. No format or frame has changed. A page of notes takes a pass over the group's late postings, and a late note takes one over its lost legs.
 
 **The tests.** `a_restore_counts_a_refund_once_although_its_leg_was_posted_late` and `a_draw_that_was_posted_late_counts_once_after_a_write_off_of_its_owners_group` failed before. `a_draw_that_only_its_late_posting_has_kept_still_counts` guards against counting too little.
