@@ -321,3 +321,26 @@ fn transfers_stay_half_applied_after_a_write_off_of_their_owners_group_too() -> 
     assert_eq!(story.balances(&[bob]), [7]);
     Ok(())
 }
+
+/// The survivor had logged a decline that it could not commit. "Declined" would invite a new id, which pays twice.
+#[test]
+fn a_deposed_leaders_decline_does_not_hide_that_the_transfer_was_paid() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([payer, friend], [payee]) = (story.open(0, [0, 100]), story.open(1, [0]));
+    let [leader, lost @ ..] = story.nodes(0);
+    story.mute(leader, &lost);
+    let first = story.send(&[(payer, -7), (payee, 7)]);
+    story.wait(MOMENT * 20)?;
+    story.stop(&[leader]);
+    story.wait(SECOND * 3)?;
+    assert!(story.pays(&[(friend, -7), (payer, 7)]));
+    let second = story.ask(0, story.world.calls()[first].request.clone());
+    assert_eq!(story.verdict(second), Verdict::Confirmed);
+    story.wait(SECOND)?;
+    story.stop(&lost);
+    story.write_off(&lost)?;
+    assert_eq!(story.balances(&[payer, payee]), [0, 7]);
+    let half_applied = story.half_applied(second);
+    assert_eq!([story.repeat(second), story.look_up(second)], [half_applied.clone(), half_applied]);
+    Ok(())
+}
