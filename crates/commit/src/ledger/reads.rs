@@ -2,9 +2,10 @@
 
 use meridian_model::{
     Few, Found, Identity, Invalid, LineDetails, Page, Position, Rows, Scan, SettledBalance,
-    WalletBalance, WalletId,
+    Verdict, WalletBalance, WalletId,
 };
-use meridian_protocol::ports::{Account, Book, Slot, Unreadable};
+use meridian_protocol::ports::{Account, Book, Decision, Slot, Unreadable};
+use meridian_protocol::terms::may_have_lost_entries;
 use meridian_protocol::wire::{Answer, Query, ReadMode};
 use meridian_time::Timestamp;
 
@@ -47,16 +48,20 @@ impl<B: Book> Ledger<B> {
         self.if_sound(Answer::Balances(balances))
     }
 
-    /// A final outcome, which any replica may tell, with the timestamp that it names.
+    /// A final outcome, which any replica may tell, with the timestamp that it names. `doubt` may answer in its place.
     pub fn final_outcome(
         &self,
         identity: Identity,
         query: &Query,
+        doubt: impl FnOnce(&Decision) -> Option<Answer>,
     ) -> Result<Option<(Timestamp, Answer)>, Unreadable> {
         let Some(decision) = self.book.decision(identity)? else { return Ok(None) };
         if self.state.agreement.lacks_legs(&decision) {
             let at = decision.outcome.timestamp;
             return Ok(Some((at, Answer::HalfApplied(at))));
+        }
+        if let Some(answer) = doubt(&decision) {
+            return Ok(Some((decision.outcome.timestamp, answer)));
         }
         let answer = match query {
             &Query::Line(_, wallet) => {
@@ -65,6 +70,24 @@ impl<B: Book> Ledger<B> {
             _ => Answer::Found(Found::Final(Box::new((decision.transfer, decision.outcome)))),
         };
         Ok(Some((decision.outcome.timestamp, answer)))
+    }
+
+    /// Whether a follower in this term must leave the decision to its leader, as a decline that a loss puts in doubt.
+    pub fn may_doubt(&self, Decision { transfer, outcome, .. }: &Decision, term: u64) -> bool {
+        let agreement = &self.state.agreement;
+        outcome.verdict != Verdict::Confirmed
+            && (agreement.half_applied.contains_key(&transfer.identity)
+                || !agreement.awaited.is_empty()
+                || !agreement.repairs.unrelisted.is_empty()
+                || agreement.repairs.begun.is_none() && agreement.first_loss().is_some()
+                || self.may_have_unlogged_loss(term))
+    }
+
+    /// A tenure logs its loss before any attempt. Without that, ordinary elections would add up to a skip.
+    #[inline]
+    pub fn may_have_unlogged_loss(&self, term: u64) -> bool {
+        let logged = self.state.agreement.term.max(self.state.next_serial.term);
+        may_have_lost_entries(logged, term) && self.sharding.groups > 1
     }
 
     /// Whether the scan's rows up to `at` can never change. Beyond the safe time that takes a look at the open

@@ -160,7 +160,8 @@ impl<B: Book> Ledger<B> {
         self.restore_draws(position, legs, drawn);
         if self.sharding.group_of(identity.owner) == self.group {
             let agreement = &mut self.state.agreement;
-            if self.book.decision(identity).or(Err("its book cannot be read"))?.is_none() {
+            let decision = self.book.decision(identity).or(Err("its book cannot be read"))?;
+            if decision.is_none_or(|it| it.outcome.verdict != Verdict::Confirmed) {
                 agreement.half_applied.entry(identity).or_insert(timestamp);
             }
             self.restore_loss(timestamp);

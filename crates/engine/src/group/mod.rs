@@ -261,9 +261,11 @@ impl<B: Book> Group<B> {
             (&self.leadership, query)
         {
             self.replica.leader().filter(|_| self.is_sound())?;
-            let (decided_at, answer) = self.ledger.final_outcome(identity, query).ok()??;
-            // Only the leader can ask whether lost legs have come back.
-            let is_final = !matches!(answer, Answer::HalfApplied(_));
+            let term = self.replica.term();
+            let doubt = |it: &_| self.ledger.may_doubt(it, term).then_some(Answer::Again);
+            let (decided_at, answer) = self.ledger.final_outcome(identity, query, doubt).ok()??;
+            // Only the leader can ask whether lost legs have come back, or were ever posted.
+            let is_final = !matches!(answer, Answer::HalfApplied(_) | Answer::Again);
             return (is_final && decided_at <= at.min(self.ledger.safe_time()))
                 .then(|| lane.turn.limit_lookup(answer, token));
         }

@@ -322,10 +322,9 @@ fn transfers_stay_half_applied_after_a_write_off_of_their_owners_group_too() -> 
     Ok(())
 }
 
-/// The survivor had logged a decline that it could not commit. "Declined" would invite a new id, which pays twice.
-#[test]
-fn a_deposed_leaders_decline_does_not_hide_that_the_transfer_was_paid() -> Ending {
-    let mut story = Story::begin(1)?;
+/// A leader is cut off, and logs a decline that it cannot commit. Its successor confirms the resend, and both
+/// followers are then lost. Returns the payer and the payee, and that resend.
+fn confirm_behind_a_decline(story: &mut Story) -> Result<([WalletId; 2], CallId), Violation> {
     let ([payer, friend], [payee]) = (story.open(0, [0, 100]), story.open(1, [0]));
     let [leader, lost @ ..] = story.nodes(0);
     story.mute(leader, &lost);
@@ -338,9 +337,37 @@ fn a_deposed_leaders_decline_does_not_hide_that_the_transfer_was_paid() -> Endin
     assert_eq!(story.verdict(second), Verdict::Confirmed);
     story.wait(SECOND)?;
     story.stop(&lost);
-    story.write_off(&lost)?;
-    assert_eq!(story.balances(&[payer, payee]), [0, 7]);
-    let half_applied = story.half_applied(second);
-    assert_eq!([story.repeat(second), story.look_up(second)], [half_applied.clone(), half_applied]);
+    Ok(([payer, payee], second))
+}
+
+/// "Declined" would invite a new id, which pays twice.
+#[test]
+fn a_deposed_leaders_decline_does_not_hide_that_the_transfer_was_paid() -> Ending {
+    let mut story = Story::begin(1)?;
+    let (wallets, paid) = confirm_behind_a_decline(&mut story)?;
+    story.write_off(&story.nodes(0)[1..])?;
+    assert_eq!(story.balances(&wallets), [0, 7]);
+    let half_applied = story.half_applied(paid);
+    assert_eq!([story.repeat(paid), story.look_up(paid)], [half_applied.clone(), half_applied]);
+    Ok(())
+}
+
+#[test]
+fn a_deposed_leaders_decline_is_not_told_before_the_payees_group_has_answered() -> Ending {
+    let mut story = Story::begin(1)?;
+    let (_, paid) = confirm_behind_a_decline(&mut story)?;
+    story.begin_write_off(&story.nodes(0)[1..], "write_offs")?;
+    story.stop(&story.nodes(1));
+    story.wait(SECOND * 10)?;
+    assert!(story.status(0).reconciling.is_some());
+    for reply in [story.repeat(paid), story.look_up(paid)] {
+        assert!(
+            matches!(reply, Reply::Failed(Failure::Refused(_) | Failure::Unknown)),
+            "{reply:?}"
+        );
+    }
+    story.start_all(&[]);
+    story.wait(SECOND * 10)?;
+    assert_eq!(story.repeat(paid), story.half_applied(paid));
     Ok(())
 }

@@ -106,10 +106,8 @@ impl<B: Book> Leader<'_, B> {
                 self.answer_marked(caller, decision, Answer::Outcome(decision.outcome));
                 return None;
             }
-            let answer = if same && self.ledger.state.agreement.lacks_legs(decision) {
-                Answer::HalfApplied(decision.outcome.timestamp)
-            } else if same {
-                Answer::Outcome(decision.outcome)
+            let answer = if same {
+                self.doubt_of_decline(decision).unwrap_or(Answer::Outcome(decision.outcome))
             } else {
                 self.conflict_answer(identity)
             };

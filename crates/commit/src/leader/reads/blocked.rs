@@ -446,7 +446,7 @@ impl<B: Book> Leader<'_, B> {
                     }
                     None => Ok(self
                         .ledger
-                        .final_outcome(*identity, query)?
+                        .final_outcome(*identity, query, |it| self.doubt_of_decline(it))?
                         .or_else(|| Some((at, self.uncertain_lookup_answer(*identity)?)))
                         .unwrap_or((at, Answer::Found(Found::Nothing)))),
                     // An earlier leader may have confirmed it, so "pending" could be stale.

@@ -2,7 +2,7 @@
 //!
 //! Other groups may have posted their legs of those, and would post them again for a resend. So the
 //! group starts nothing until every other has listed the legs that it has posted for ours since the
-//! loss can have begun. **Each listed transfer that has no outcome here is logged as half applied,
+//! loss can have begun. **Each listed transfer that is not confirmed here is logged as half applied,
 //! and that is the answer to every later resend or lookup of it.** Then it looks for [its own lost legs](super::lost_legs).
 //!
 //! The [lister](super::listing) keeps nothing between pages, and the log says which groups have finished. So either
@@ -11,9 +11,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_links::Sent;
-use meridian_model::{GroupId, Identity, Position, Transfer};
-use meridian_protocol::ports::{Book, Safeguard};
-use meridian_protocol::terms::may_have_lost_entries;
+use meridian_model::{GroupId, Identity, Position, Transfer, Verdict};
+use meridian_protocol::ports::{Book, Decision, Safeguard};
 use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing, SharedCursor};
 
 use super::agreement::PATIENCE;
@@ -42,10 +41,8 @@ pub struct Lists {
 impl Leadership {
     /// Whether it follows a write-off that the ledger has yet to hear of. A lone group has nobody to ask.
     #[inline]
-    pub fn has_unlogged_loss<B>(&self, ledger: &Ledger<B>) -> bool {
-        // A tenure logs its loss before any attempt. Without this, ordinary elections would add up to a skip.
-        let logged = ledger.state.agreement.term.max(ledger.state.next_serial.term);
-        may_have_lost_entries(logged, self.repair.unskipped_term) && ledger.sharding.groups > 1
+    pub fn has_unlogged_loss<B: Book>(&self, ledger: &Ledger<B>) -> bool {
+        ledger.may_have_unlogged_loss(self.repair.unskipped_term)
     }
 }
 
@@ -74,6 +71,16 @@ impl<B: Book> Leader<'_, B> {
         let may_be_lost =
             !self.ledger.state.agreement.awaited.is_empty() && transfer.original().is_some();
         (may_be_lost || self.awaits_a_group_of(transfer)).then_some(Answer::Again)
+    }
+
+    /// For a decline: the answer, unless it is sure that nothing was posted. The survivor of a loss may be
+    /// a deposed leader, which logged it while its successor confirmed the same transfer.
+    pub(crate) fn doubt_of_decline(&self, decision: &Decision) -> Option<Answer> {
+        if decision.outcome.verdict == Verdict::Confirmed {
+            return None;
+        }
+        let is_unlogged = self.leadership.has_unlogged_loss(self.ledger);
+        self.refusal_for(&decision.transfer).or(is_unlogged.then_some(Answer::Again))
     }
 
     /// Planning asks again, since the request of a capture or void need not name all its wallets.
@@ -170,7 +177,8 @@ impl<B: Book> Leader<'_, B> {
             let Ok(decision) = self.ledger.book.decision(position.identity) else { return };
             let is_known =
                 self.ledger.state.agreement.half_applied.contains_key(&position.identity);
-            let mut legs = decision.iter().flat_map(|it| it.transfer.legs.iter());
+            let confirmed = decision.filter(|it| it.outcome.verdict == Verdict::Confirmed);
+            let mut legs = confirmed.iter().flat_map(|it| it.transfer.legs.iter());
             let is_decided = legs.any(|leg| self.ledger.sharding.group_of(leg.wallet) == peer);
             lost.extend((!is_decided && !is_known).then_some(position));
         }

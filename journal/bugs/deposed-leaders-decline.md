@@ -1,0 +1,16 @@
+# A deposed leader's decline hid a payment
+
+**Who found it.** The outside check, on real nodes, once its load went on after a write-off. A scripted simulation then repeated it.
+
+**What happened.** A leader that was cut off logged a decline, which it could not commit. Its successor confirmed the resend, and the payee's group posted its leg. The successor and the third replica were then lost, and the first leader was the survivor of the write-off.
+Reconciling took any outcome with a leg in that group for the listed transfer. So nothing was marked, and every resend and lookup said "declined". That invites a new id, which pays twice.
+
+**The fix.** Only a confirmation accounts for a posted leg, in reconciling and in a restore. A decline says that nothing was posted, so it is now as uncertain as no outcome at all. A mark overrides it, and it is not told while one of its groups has yet to list its postings. Followers leave such declines to the leader.
+
+**A wrong first plan** was to change only the comparison. A resend that came before the payee's group had answered would still have been told "declined". We also tried to doubt only the declines above the survivor's safe time. But the deposed leader's own tail can move that time past its decline.
+
+**The price.** While a group reconciles, a resend or lookup of an old decline waits for the groups of its legs, as a new transfer does.
+
+**What is left.** The decline stays in the survivor's feed, as [the rest of its tail](deposed-leaders-tail.md) does. `audit --transfers` names the transfer as half applied.
+
+**The tests** are `a_deposed_leaders_decline_does_not_hide…`, which failed before, and `a_deposed_leaders_decline_is_not_told_before…`.
