@@ -93,6 +93,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [clocks-that-must-wait](clocks-that-must-wait.md): the stops of the clocks that no rule can end.
 - [masters-that-slew](masters-that-slew.md): masters that never step. It replaces the references' protocol and the nodes' own cover.
 - [late-steps](late-steps.md): when a step is known to have reached every region, and what cannot be known.
+- [series-of-steps](series-of-steps.md): many small steps that one region sees, and sources that wobble.
 - [trusted-masters](trusted-masters.md): a bare quorum restarts the time, and the stops that remain.
 - [order-across-regions](order-across-regions.md): a cover against a far quorum, both built and measured.
 - [check-of-the-slewing-clock](check-of-the-slewing-clock.md): nine runs that the old clock survived or that split the time, all found by reading.

@@ -58,13 +58,22 @@ The model found two rules that we had not thought of. A region may book an excus
 | Forget that sum when a later series of steps is proved | Built. The model showed that a region which is always some steps behind gives the same proof. |
 | Add up only the difference between the regions' bookings | Not built. The sums need a common origin across reboots, and miss steps that were undone. |
 
-What is left is a series of such steps. Let A see one of 0.4 ms every 10 s. In one run B's sources take them too, within their width, and B takes that for 40 ppm of drift. In the other they do not, and B's counters drift.
-The masters see the same until the sum reaches half the round trip between them. Order in the second run would cost the first a cover of as much, and so its reads of under 10 ms. Where B's sources are narrower than the steps the runs do differ, and the masters make no use of that.
+What was left is a series of such steps, which [a later change](series-of-steps.md) mends in part. Let A see one of 0.4 ms every 10 s. In one run B's sources take them too, within their width, and B takes that for 40 ppm of drift. In the other they do not, and B's counters drift.
+The masters see the same until the sum reaches half the round trip between them. Order in the second run would cost the first a cover of as much, and so its reads of under 10 ms.
 
 ## Liars in turn
 
 Two strong quorums share an honest master only if the same masters lied to both. With 3f+1 masters, a node that heard none went by its last agreement for 10 s with no wider cover. A scripted run misordered by 6.9 ms, when one liar healed and another began 1.2 s later.
 Such a node now adds 40 ms at each end after 1.1 s, as it does with fewer masters. Release 0.4.0 always ordered by its cover, and so did not need those 1.1 s. It too kept a reading for its whole holdover.
+
+That still misordered if the second liar began just as the first had ceased to count, eight polls after its last lie. So in one region the cover now rests only on samples of the last 360 ms, and the 40 ms are added 720 ms after the oldest was asked for.
+The other 80 ms are the time in which a later reading could still be lower, which [`turns.pml`](../models/turns.pml) showed to be needed. A healthy node has new samples every 100 ms, and waits no longer for it.
+
+| option | why not |
+|---|---|
+| Take all four masters' word while they answer | One dead master then brings the weakness back, or costs the cover. |
+| Fall back on the cover before the 40 ms | It needs every strong quorum to hold the sources' past, which 3f+1 masters are there to avoid. |
+| The same rule for any poll period | At 10 ms no sample is young enough. Under 50 ms a node therefore always orders by the cover, as in 0.4.0. |
 
 ## The price
 

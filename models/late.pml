@@ -43,6 +43,8 @@
 #else
 #define may_book_late excused[me]
 #endif
+/* A far sample holds the time of region q. The narrowest allows for the fewest offsets. */
+#define fits_the_sample(r, it) (source(r) + (it) == source(q) + offset[q])
 #define radius(a, b) (blind[a] + blind[b])
 #define is_alike(a, b) (abs(offset[a] - offset[b]) <= radius(a, b))
 
@@ -58,7 +60,7 @@ hidden short r, k, q, ok, wish, first, below, above;
 inline allow(r, it) {
     wish = it;
     if
-    :: blind[r] > 0 && abs(wish - offset[r]) <= blind[r] + excused[q] -> least[r] = min(least[r], wish); most[r] = max(most[r], wish)
+    :: blind[r] > 0 && abs(wish - offset[r]) <= blind[r] + excused[q] && fits_the_sample(r, wish) -> least[r] = min(least[r], wish); most[r] = max(most[r], wish)
     :: else
     fi
 }

@@ -54,6 +54,10 @@ pub(crate) struct Report {
     pub restarted: Timestamp,
     /// How far its offset may be from that of another whose source has taken the same steps. `None` without a source.
     pub blindness: Option<Span>,
+    /// The largest step, as another master would measure it, that can lately have hidden in its samples.
+    pub sight: Span,
+    /// As `is_stepping`, for a step of any size.
+    pub is_booking: bool,
     pub lags: Lags,
     /// How far below and above its own offset those of other masters may be.
     pub spread: (Span, Span),

@@ -26,6 +26,12 @@ pub enum Mistake {
     TrustsOffset,
     /// A region that could not have seen a step is taken to have had it.
     TrustsTheBlind,
+    /// Each small step is excused, although another region would have seen it.
+    OwesNothing,
+    /// A region allows for having missed only one step of a series.
+    MissesOneStep,
+    /// A node orders by samples whose masters no longer count as liars.
+    OldSamples,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -106,7 +106,7 @@ fn describe(
 ) -> SourceDiagnostics {
     let recent = |at: Option<Monotonic>| at.is_some_and(|at| at >= since);
     let said = source.last_answer.filter(|(at, _)| *at >= since).map(|(_, said)| said);
-    let interval = said.and(source.intervals(now)).map(|[interval, ..]| interval);
+    let interval = said.and(source.intervals(super::NEVER, now)).map(|[interval, ..]| interval);
     let both = agreed.zip(interval);
     let error_bound = interval.map(Interval::error_bound);
     let doubt = match (said, both.and_then(|(agreed, own)| gap(agreed, own))) {

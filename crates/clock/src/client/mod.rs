@@ -43,6 +43,10 @@ pub const POLL_MAX: Span = Span::from_secs(2);
 const COVER_SPARED: Span = Span::from_millis(3);
 /// An agreement is fresh for a window and this long.
 const FRESH: Span = Span::from_millis(300);
+/// A master counts as a liar for so many polls after its last lie, and another may then take its place.
+const LIAR_POLLS: i64 = 8;
+/// With a shorter period, too few samples would be young enough for order to rest on a shared master.
+const SHARING_POLL_MIN: Span = Span::from_millis(50);
 
 /// The first gap between rounds while the clock refuses. It doubles up to the poll period, so a
 /// fleet that cannot synchronise asks little more of its masters than a healthy one.
@@ -97,9 +101,21 @@ impl ClientOptions {
         }
     }
 
-    /// How long a sample is used, and so how long a master counts as a liar after its last lie.
+    /// How long a sample is used.
     pub fn window(&self) -> Span {
         self.poll * self.window_polls as i64
+    }
+
+    /// Two quorums share an honest master only if the same masters count as liars for both. So order rests on a
+    /// sample only for this long after it was asked for. It leaves out the time in which a later reading could
+    /// still be lower. `None` if order rests on the covers, or nobody lies. `models/turns.pml` has the rule.
+    fn shared_life(&self) -> Option<Span> {
+        let is_shared = self.liars > 0 && !self.always_covers();
+        is_shared.then(|| self.poll * LIAR_POLLS - UNSEEN_MAX * 2)
+    }
+
+    fn always_covers(&self) -> bool {
+        self.has_far_regions || self.liars > 0 && self.poll < SHARING_POLL_MIN
     }
 
     /// Says what is wrong with options on which [`Client::new`] would panic.
@@ -292,7 +308,7 @@ impl Client {
 
     fn agree(&mut self, now: Monotonic) {
         self.sources.iter_mut().for_each(|it| it.expire(now - self.options.window()));
-        let heard: Vec<_> = self.sources.iter().filter_map(|it| it.intervals(now)).collect();
+        let heard = self.heard_since(NEVER, now);
         let intervals: Vec<_> = heard.iter().map(|it| it[0]).collect();
         let agreement = agree(&intervals, self.quorums().time - 1);
         #[cfg(feature = "sabotage")]
@@ -305,16 +321,40 @@ impl Client {
             // The last agreement was sound, and stays so as it ages.
             Agreement::TooFew => {}
             Agreement::Within(interval) if expected.and_then(|it| gap(it, interval)).is_none() => {
-                self.adopt(interval, self.cover(interval, &heard), now);
+                self.adopt(interval, now);
             }
             // Two sound intervals would both hold true time, so an assumption has failed.
             Agreement::Within(_) | Agreement::Impossible => self.resync(now),
         }
     }
 
-    fn adopt(&mut self, mut interval: Interval, cover: Interval, now: Monotonic) {
-        let first_asked = self.sources.iter().filter_map(Source::first_asked).min();
-        let mut expires = first_asked.unwrap_or(NEVER) + SAMPLE_LIFE;
+    fn heard_since(&self, asked: Monotonic, now: Monotonic) -> Vec<[Interval; 3]> {
+        self.sources.iter().filter_map(|it| it.intervals(asked, now)).collect()
+    }
+
+    fn first_asked(&self, since: Monotonic) -> Monotonic {
+        self.sources.iter().filter_map(|it| it.first_asked(since)).min().unwrap_or(NEVER)
+    }
+
+    /// The cover, and from when it rests on samples that are too old for order. It goes by young ones if it can.
+    fn freshest_cover(&self, interval: Interval, now: Monotonic) -> (Interval, Monotonic) {
+        let cover = self.cover(interval, &self.heard_since(NEVER, now));
+        let life = self.options.shared_life().filter(|_| !self.planted.is(Mistake::OldSamples));
+        let Some(life) = life else { return (cover, Monotonic::MAX) };
+        let since = now - life.ppm(500_000);
+        let young = Some(self.heard_since(since, now)).filter(|it| it.len() >= self.quorums().time);
+        // Slow answers should cost no more than none.
+        match young.map(|it| self.cover(interval, &it)) {
+            Some(young) if young.width() <= cover.width() + UNSEEN_MAX * 2 => {
+                (young, self.first_asked(since) + life)
+            }
+            _ => (cover, self.first_asked(NEVER) + life),
+        }
+    }
+
+    fn adopt(&mut self, mut interval: Interval, now: Monotonic) {
+        let (cover, outlived) = self.freshest_cover(interval, now);
+        let mut expires = self.first_asked(NEVER) + SAMPLE_LIFE;
         if self.read(now).is_err() {
             // A jump of the counter may hide in an agreement that is too wide to serve.
             self.recent = Recent::default();
@@ -329,15 +369,14 @@ impl Client {
             }
             (interval, expires) = (reading.interval, expires.min(last.expires));
         }
-        // Even strong quorums share no honest master once others have had time to turn liar.
         let fresh = self.options.window() + FRESH;
         if self.options.has_far_regions && self.needs_covers() && is_narrow(interval) {
             // The masters' covers allow for drift already. To allow for ours too would add 1.4 ms.
             self.recent.add_with(Drift::NONE, interval, now);
         }
         let cover = self.recent.around(cover.hull(interval), now - APART_MAX - fresh, now);
-        let stale_from = now + fresh;
-        let heard = self.sources.iter().filter(|it| it.first_asked().is_some());
+        let stale_from = outlived.min(now + fresh);
+        let heard = self.sources.iter().filter(|it| it.first_asked(NEVER).is_some());
         let offsets = heard.filter_map(|it| Some(it.last_time()?.offset));
         self.agreed = Some(Agreed {
             estimate: Estimate { at: now, interval, drift: Drift::UNDER_MASTERS },
@@ -351,7 +390,7 @@ impl Client {
     /// Not if every quorum is a strong one.
     fn needs_covers(&self) -> bool {
         let Quorums { time, strong, .. } = self.quorums();
-        (time < strong || self.options.has_far_regions) && !self.planted.is(Mistake::NoCover)
+        (time < strong || self.options.always_covers()) && !self.planted.is(Mistake::NoCover)
     }
 
     fn cover(&self, interval: Interval, heard: &[[Interval; 3]]) -> Interval {
@@ -375,7 +414,7 @@ impl Client {
             };
             (covered.widened(COVER_SPARED), by(strong, spared))
         };
-        strongly.map_or(covered, |it| Interval {
+        strongly.filter(|_| !self.options.always_covers()).map_or(covered, |it| Interval {
             earliest: it.earliest.max(covered.earliest),
             latest: it.latest.min(covered.latest),
         })
@@ -385,7 +424,7 @@ impl Client {
     /// answers should cost no more than none. Masters that state a wider bound are believed at once.
     fn is_only_slower(&self, last: Interval, agreed: Interval) -> bool {
         let quick = Some(last.width().max(SLOW_ROUND_TRIP));
-        let is_quick = |it: &&Source| it.first_asked().is_some() && it.round_trip <= quick;
+        let is_quick = |it: &&Source| it.first_asked(NEVER).is_some() && it.round_trip <= quick;
         agreed.width() > last.width()
             && self.sources.iter().filter(is_quick).count() < self.quorums().time
     }

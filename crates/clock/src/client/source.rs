@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
-use super::SourceOptions;
+use super::{NEVER, SourceOptions};
 use crate::estimate::gap;
 use crate::message::{Answer, Question, Time};
 use crate::ntp::Reject;
@@ -70,7 +70,10 @@ impl Source {
                 self.contradicted_itself_at = Some(received);
                 return Err(Reject::Implausible);
             };
-            if self.intervals(received).is_some_and(|it| gap(it[0], interval.interval).is_some()) {
+            if self
+                .intervals(NEVER, received)
+                .is_some_and(|it| gap(it[0], interval.interval).is_some())
+            {
                 // It lied then or lies now, or our counter broke. The agreement will tell which.
                 self.contradicted_itself_at = Some(received);
                 self.samples.clear();
@@ -90,9 +93,10 @@ impl Source {
         self.last_answer?.1
     }
 
-    /// The best lower end and the best upper end of each kind in the window, aged to `now`.
-    pub fn intervals(&self, now: Monotonic) -> Option<[Interval; 3]> {
-        let aged = self.samples.iter().map(|sample| sample.said.map(|it| it.project(now)));
+    /// The best lower end and the best upper end of each kind among the samples that were asked for from `since` on, aged to `now`.
+    pub fn intervals(&self, since: Monotonic, now: Monotonic) -> Option<[Interval; 3]> {
+        let young = self.samples.iter().filter(|it| it.asked >= since);
+        let aged = young.map(|sample| sample.said.map(|it| it.project(now)));
         aged.reduce(|a, b| {
             std::array::from_fn(|kind| Interval {
                 earliest: a[kind].earliest.max(b[kind].earliest),
@@ -107,8 +111,8 @@ impl Source {
         Some(said.shifted(self.last_time()?.offset * -1))
     }
 
-    pub fn first_asked(&self) -> Option<Monotonic> {
-        self.samples.iter().map(|it| it.asked).min()
+    pub fn first_asked(&self, since: Monotonic) -> Option<Monotonic> {
+        self.samples.iter().map(|it| it.asked).filter(|&it| it >= since).min()
     }
 
     /// When it was last asked, if it answered that the time is at most `latest` now.

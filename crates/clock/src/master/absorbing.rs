@@ -4,7 +4,8 @@
 //! of them any time later. Like offsets do not show that it has: a region may have been blind to it, or have copied
 //! its offset from afar. So a master keeps each step in its `lags` until nothing else explains the other regions'
 //! offsets, and no offset shrinks before every region has cleared its own. Lags of a few milliseconds can seldom be
-//! ruled out, so they are excused, and every cover holds them instead. `models/late.pml` has these rules.
+//! ruled out, so they are excused, and every cover holds them instead. `models/late.pml` has these rules,
+//! and `series` those that keep such steps from adding up.
 
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
@@ -61,6 +62,7 @@ impl Master {
         if let Some(left) = left.map(|it| it.1 - it.0).filter(|&it| it <= EXCUSED_MAX) {
             self.source.lags = lags.excusing(left, self.source.doubt);
         }
+        self.collect_owed(&regions[1..], is_alike, now);
         self.heed_the_excused(regions);
 
         let reports = || regions.iter().flat_map(|it| &it.reports);
@@ -90,27 +92,37 @@ impl Master {
 
     /// Two regions that each lack some of a third's steps may be as far apart as from that one.
     fn heed_the_excused(&mut self, regions: &[Region]) {
-        let excused_in = |region: &Region| {
-            let mut each = Vec::from_iter(region.reports.iter().map(|it| it.lags.excused));
-            each.sort_unstable_by(|a, b| b.cmp(a));
-            each.get(region.liars).copied()
-        };
+        let excused_in = |region: &Region| region.borne_out(|it| it.lags.excused);
         let most = regions.iter().filter_map(excused_in).max().unwrap_or_default();
         let kept = &mut self.source.lags.excused_anywhere;
         *kept = if regions.iter().all(Region::is_all_heard) { most } else { most.max(*kept) };
     }
 
     /// Our source may or may not have taken a step that we were blind to. So our cover must hold these offsets beside ours.
-    pub(super) fn offsets_in_doubt(&self, far: &[Region], offset: Span, blindness: Span) -> Range {
+    pub(super) fn offsets_in_doubt(
+        &self,
+        far: &[Region],
+        offset: Span,
+        blindness: Span,
+        now: Monotonic,
+    ) -> Range {
         // The offsets that would give us the time of that master.
         let offsets = |it: &Report| -> Range {
             let copied = around(Span::ZERO, it.blindness.unwrap_or_default());
-            let theirs = it.lags.ranges().flat_map(|it| [Some(it), common(negated(it), copied)]);
-            let reach = blindness + LEAD_MAX + it.lags.booked_late();
+            let theirs = it.lags.with_owed().flat_map(|it| [Some(it), common(negated(it), copied)]);
+            let unseen = around(offset, blindness + LEAD_MAX + it.lags.booked_late());
+            // Its sample bounds them too, however blind we were.
+            let sampled = it.time.zip(self.source.time(now)).map(|(theirs, ours)| {
+                (theirs.earliest - ours.latest, theirs.latest - ours.earliest)
+            });
+            let reach = match sampled {
+                Some(sampled) if self.may_miss_a_series(it, blindness) => Some(sampled),
+                sampled => common(unseen, sampled.unwrap_or(unseen)),
+            };
             let lags = theirs.flatten().chain(self.source.lags.ranges().map(negated));
             lags.flat_map(|lag| [lag, (Span::ZERO, Span::ZERO)])
                 .map(|lag| shifted(lag, it.status.offset))
-                .filter_map(|it| common(it, around(offset, reach)))
+                .filter_map(|it| common(it, reach?))
                 .fold((offset, offset), hull)
         };
         let zero = Timestamp::ZERO;

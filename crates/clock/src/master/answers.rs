@@ -138,6 +138,8 @@ impl Master {
             floor: self.floor(),
             restarted: self.durable.1,
             blindness: self.source.blindness(now),
+            sight: self.source.sight(),
+            is_booking: self.source.is_booking(now),
             lags: self.source.lags,
             spread: self.source.spread(),
             time: live.map(|it| self.interval(it, now)).or(proposed),

@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::Span;
 
+use super::series::Series;
+
 /// The margins of any two regions hold a step up to this, however narrow their sources are or become.
 const HELD_MAX: Span = Span::from_micros(500);
 /// Steps that add up to no more than this may have undone each other.
@@ -29,6 +31,9 @@ pub(crate) struct Lags {
     pub excused: Span,
     /// The most that any region has excused.
     pub excused_anywhere: Span,
+    /// The steps that some region has neither booked nor been excused from. They outlast the ranges.
+    pub owed: Series,
+    smallest: Option<Span>,
 }
 
 impl Lags {
@@ -42,12 +47,26 @@ impl Lags {
         earlier.map(|it| shifted(it, step)).fold(Self { is_undone, ..self.cleared() }, Self::with)
     }
 
+    pub fn owing(self, step: Span, error: Span) -> Self {
+        let smallest = self.smallest().into_iter().chain([step.abs()]).min();
+        // A smaller one shows only that the source runs at a wrong rate.
+        let owed = if step.abs() > error { self.owed.after(step, error) } else { self.owed };
+        Self { owed, smallest, ..self }
+    }
+
+    pub fn holding_the_owed(self) -> Self {
+        let sum = Some(self.owed.sum.abs()).filter(|&it| it > HELD_MAX).unwrap_or_default();
+        Self { excused: self.excusing(sum, self.owed.error).excused, ..self }
+    }
+
     pub fn merged(self, other: Self) -> Self {
         let ours = Self {
             ranges: self.ranges,
             is_undone: self.is_undone || other.is_undone,
             excused: self.excused.max(other.excused),
             excused_anywhere: self.excused_anywhere.max(other.excused_anywhere),
+            owed: std::cmp::max_by_key(self.owed, other.owed, |it| it.sum.abs()),
+            smallest: self.smallest().into_iter().chain(other.smallest()).min(),
         };
         other.ranges.into_iter().flatten().fold(ours, Self::with)
     }
@@ -81,7 +100,17 @@ impl Lags {
     }
 
     pub fn is_empty(self) -> bool {
-        self.ranges().next().is_none()
+        self.ranges().next().is_none() && !self.owed.is_owed()
+    }
+
+    /// The lags that count, and that of a source which has taken none of the steps that are owed.
+    pub fn with_owed(self) -> impl Iterator<Item = Range> {
+        self.ranges().chain(self.owed.is_owed().then_some((self.owed.sum, self.owed.sum)))
+    }
+
+    /// Of the steps in the ranges, and those that are owed.
+    pub fn smallest(self) -> Option<Span> {
+        self.smallest.filter(|_| self.ranges[0].is_some() || self.owed.is_owed())
     }
 
     /// Joins the ranges that meet, and the nearest two if there are too many.

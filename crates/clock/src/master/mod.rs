@@ -19,6 +19,7 @@ mod line;
 mod mending;
 mod peers;
 mod saved;
+mod series;
 mod setting;
 mod source;
 mod status;
@@ -247,7 +248,8 @@ impl Master {
             None => self.seek_time(&regions, system_time, now),
         }
         let (offset, blindness) = (self.source.offset, self.source.blindness_so_far(now));
-        self.source.allow_for(self.offsets_in_doubt(&regions[1..], offset, blindness));
+        self.source.allow_for(self.offsets_in_doubt(&regions[1..], offset, blindness, now));
+        self.allow_for_the_unheard(&regions[1..]);
         if self.planted.is(Mistake::TrustsOffset) {
             self.source.set_offset(self.source.offset, Default::default());
         }

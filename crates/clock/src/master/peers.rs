@@ -89,6 +89,13 @@ impl Region {
         self.reports.iter().filter(|it| counts(it)).count()
     }
 
+    /// The most that an honest master says, or less.
+    pub fn borne_out(&self, said: impl Fn(&Report) -> Span) -> Option<Span> {
+        let mut each = Vec::from_iter(self.reports.iter().map(said));
+        each.sort_unstable_by(|a, b| b.cmp(a));
+        each.get(self.liars).copied()
+    }
+
     pub fn live(&self) -> impl Iterator<Item = &Report> {
         self.reports.iter().filter(|it| it.is_live)
     }

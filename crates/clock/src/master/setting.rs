@@ -63,7 +63,7 @@ impl Master {
         let proposal = self.propose(regions, system, now).and_then(|mut it| {
             // The far regions may be out of reach by the time that it is taken.
             let Doubts { spread, blindness, .. } = &mut it.doubts;
-            let (least, most) = self.offsets_in_doubt(&regions[1..], it.offset, *blindness);
+            let (least, most) = self.offsets_in_doubt(&regions[1..], it.offset, *blindness, now);
             *spread = (spread.0.max(it.offset - least), spread.1.max(most - it.offset));
             let by = self.floor() - it.time.interval.middle();
             if by > Span::ZERO { Err(Stage::BelowFloor { by }) } else { Ok(it) }

@@ -10,6 +10,7 @@ use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span};
 use super::Status;
 use super::lags::{Lags, Range, hull};
 use super::peers::FRESH_FROM_AFAR;
+use super::series::Series;
 use crate::estimate::{is_narrow, overlap};
 use crate::message::Report;
 use crate::recent::{APART_MAX, Recent};
@@ -32,7 +33,9 @@ pub(super) struct Source {
     known: Option<Estimate>,
     /// All that it has said since its last step, taken together. This shows steps that are each too small to see.
     together: Option<Estimate>,
+    /// When it last took a step that was more than a slip, and any at all.
     stepped: Option<Monotonic>,
+    slipped: Option<Monotonic>,
     /// How far the master's time is ahead of the source's.
     pub offset: Span,
     /// The least and the greatest offset that another master may have in its place.
@@ -46,7 +49,12 @@ pub(super) struct Source {
     /// The largest step that it can have missed since `turned`, and in the spell before.
     missed: [Span; 2],
     turned: Option<Monotonic>,
-    /// The same since the master last served.
+    /// As `missed`, but by how far its samples have really moved.
+    hidden: [Span; 2],
+    /// The most that a far region could miss when all were last heard, and the steps up to that which it has not booked.
+    pub far_sight: Span,
+    pub hideable: Series,
+    /// As `missed`, since the master last served.
     pub unwatched: Span,
     /// What it has lately said, plus any of those offsets.
     pub recent: Recent,
@@ -70,7 +78,11 @@ impl Source {
             self.book(step * -1, error);
             (self.doubt, self.stairs) = (self.doubt.min(most), Some((sample, most)));
             self.stepped = (step.abs() > SLIP_MAX).then_some(now).or(self.stepped);
-            self.lags = self.lags.after(step);
+            self.slipped = Some(now);
+            self.lags = self.lags.owing(step, error).after(step);
+            if step.abs() <= self.far_sight {
+                self.hideable = self.hideable.after(step, error);
+            }
         }
         let is_kept = step.is_none() && self.known.is_some() && said.hull(before) == said;
         if !is_kept {
@@ -78,6 +90,8 @@ impl Source {
             let missed = before.width() + said.width();
             (self.missed[0], self.unwatched) =
                 (self.missed[0].max(missed), self.unwatched.max(missed));
+            let moved = (said.latest - before.earliest).max(before.latest - said.earliest);
+            self.hidden[0] = self.hidden[0].max(moved * i64::from(step.is_none()));
         }
         self.known = Some(Estimate { interval: if is_kept { before } else { said }, ..sample });
         self.together = Some(Estimate {
@@ -121,12 +135,19 @@ impl Source {
         (self.offset, self.others) = (offset, (offset - below, offset + above));
     }
 
+    /// Moves the offset, and all those that it allows for.
+    pub fn shift(&mut self, by: Span) {
+        self.set_offset(self.offset + by, self.spread());
+        self.stairs = None;
+    }
+
     /// It goes by other masters' offset from now on.
     pub fn take_over(&mut self, offset: Span, doubts: Doubts) {
         self.set_offset(offset, doubts.spread);
         self.lags = self.lags.merged(doubts.lags);
         (self.doubt, self.stairs, self.unwatched) = (Span::ZERO, None, Span::ZERO);
         self.missed = [doubts.blindness, Span::ZERO];
+        self.hidden = self.missed;
     }
 
     /// It keeps only the newest sample, since the counter has carried the earlier ones wrongly.
@@ -167,6 +188,7 @@ impl Source {
         self.stairs = None;
         if self.turned.is_none_or(|at| !(at..at + NEWS_MAX).contains(&now)) {
             (self.missed, self.turned) = ([Span::ZERO, self.missed[0]], Some(now));
+            self.hidden = [Span::ZERO, self.hidden[0]];
         }
     }
 
@@ -179,6 +201,10 @@ impl Source {
 
     pub fn is_stepping(&self, now: Monotonic) -> bool {
         self.stepped.is_some_and(|at| (at..at + NEWS_MAX).contains(&now))
+    }
+
+    pub fn is_booking(&self, now: Monotonic) -> bool {
+        self.slipped.is_some_and(|at| (at..at + NEWS_MAX).contains(&now))
     }
 
     /// Without the offset.
@@ -204,6 +230,12 @@ impl Source {
     /// See [`Report::blindness`](crate::message::Report::blindness).
     pub fn blindness(&self, now: Monotonic) -> Option<Span> {
         self.width(now).map(|it| (it * 2 + POLL_DRIFT).max(self.blindness_so_far(now)))
+    }
+
+    /// See [`Report::sight`](crate::message::Report::sight).
+    pub fn sight(&self) -> Span {
+        let width = self.known.map_or(Span::ZERO, |it| it.interval.width());
+        width.max(self.hidden[0]).max(self.hidden[1]) + POLL_DRIFT.ppm(500_000)
     }
 
     /// It grows while the source is lost.

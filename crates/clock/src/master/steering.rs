@@ -25,9 +25,12 @@ impl Master {
             return self.drop_clock(now);
         }
         self.absorb(regions, elapsed, now);
+        let has_booked = self.book_from_afar(&regions[1..], elapsed, now);
         let aim = match self.source.time(now) {
             Some(source) => {
-                ours.kept(false).inspect(|it| self.keep_with(it.0, ours, source));
+                ours.kept(false)
+                    .filter(|_| !has_booked)
+                    .inspect(|it| self.keep_with(it.0, ours, source));
                 source.middle() + self.source.offset
             }
             None => quorum.filter(|&it| gap(it, clock).is_some()).unwrap_or(clock).middle(),

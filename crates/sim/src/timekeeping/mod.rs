@@ -7,6 +7,8 @@
 
 pub mod masters;
 #[cfg(test)]
+mod series;
+#[cfg(test)]
 mod small_steps;
 #[cfg(test)]
 mod stories;

@@ -1,5 +1,7 @@
 //! Steps of a few milliseconds or less, which one region sees and another gets late or cannot see.
 
+use meridian_clock::planted::Mistake;
+
 use super::stories::{Ending, begin, begin_with};
 use super::*;
 
@@ -46,10 +48,9 @@ fn a_small_step_keeps_order_when_the_sources_then_get_narrower() -> Ending {
     run.run_for(secs(40))
 }
 
-/// Each step is one that region 1 cannot rule out having missed. To hold their sum would stop payments under sources that wobble.
+/// The regions' offsets are alike after each, but region 1 would have seen it.
 #[test]
-#[should_panic(expected = "said had passed")]
-fn known_bug_many_steps_of_a_few_milliseconds_add_up() {
+fn many_steps_of_a_few_milliseconds_keep_order() {
     let mut run = at_the_edge([micros(1_700); 2]).unwrap();
     for _ in 0..5 {
         run.step_sources(0..5, millis(3));
@@ -128,4 +129,27 @@ fn a_node_that_hears_no_master_keeps_order_when_another_master_turns_liar() -> E
     run.run_for(secs(2))?;
     run.step_sources(2..4, millis(8));
     run.run_for(secs(10))
+}
+
+/// As above, but the second liar begins as soon as the first no longer counts.
+#[test]
+fn a_liar_counts_for_no_more_than_eight_polls() -> Ending {
+    let play = |mistake| {
+        let mut run = begin_with(4, 1, true, mistake)?;
+        let wide = &mut run.masters.hosts[..2];
+        wide.iter_mut().for_each(|it| it.source.reach = (Span::ZERO, millis(16)));
+        run.run_for(secs(100))?;
+        run.step_sources(0..2, millis(8));
+        run.masters.hosts[3].is_mirror = true;
+        run.cut_off(0..2, secs(5));
+        run.run_for(secs(1))?;
+        let returns = run.now() + secs(9);
+        run.nodes[0].cut_until.fill(returns);
+        run.masters.hosts[3].is_mirror = false;
+        run.run_for(POLL * 8)?;
+        run.masters.hosts[0].is_mirror = true;
+        run.run_for(secs(2))
+    };
+    assert!(play(Some(Mistake::OldSamples)).is_err_and(|it| it.check == Check::Clock));
+    play(None)
 }
