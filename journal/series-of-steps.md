@@ -21,7 +21,7 @@ For 0.4.0 we ran its clocks with no ledger. In the third run they part by 3.6 ms
 
 ## Sources that wobble
 
-Three earlier mends stopped payments under a source that only jumps to and fro. So did our first two drafts. The table has the widest cover in ms, with 100 µs sources and counters that drift by 10 ppm.
+Two earlier mends widened the covers without end under a source that only jumps to and fro. So did our first two drafts. The table has the widest cover in ms, with 100 µs sources and counters that drift by 10 ppm.
 
 | the sources | before | any step is owed until the offsets are level | but not while both regions keep booking | and a wobble is not owed |
 |---|---|---|---|---|
@@ -38,7 +38,7 @@ The last row needed rule 2 for a master's own errors too. Its first figure is wi
 |---|---|
 | Tighten the tolerance for like offsets | The errors of two measurements are as large as the step, so 3 ms with sources of 1.7 ms still passes. |
 | Keep the lags until B has the step | Swings of over 4 ms then stay in doubt for good, which they did not before. |
-| Let go once B has half of the sum | Built. A region that takes two steps in three then falls behind unnoticed. |
+| Let go once B has half of the sum | Built. A then absorbed the rest, and B waited for good for steps that A had had. A region that takes two steps in three would also fall behind unnoticed. |
 | A gives its offset back when far samples show B ahead | A third region that lacks the steps is then left behind. A's time is the one that does not move. |
 
 ## What is impossible
