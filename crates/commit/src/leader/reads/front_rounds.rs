@@ -69,6 +69,7 @@ impl<B: Book> Leader<'_, B> {
 
     fn wake_reads_of(&mut self, round: FrontRound) {
         self.leadership.reads.blocked.mark_dirty(Obstacle::Round(round));
+        self.leadership.reads.slices.mark_dirty();
         self.leadership.reads.are_dirty = true;
     }
 

@@ -7,6 +7,7 @@
 //!
 //! An answer also says for how long the balance stays the same. **With no later posting, that is up to the floor, the
 //! lease and the wallet's oldest claim.** So a read whose other wallet has moved up seldom has to ask again.
+//! Across regions the confirmation takes a round trip, and that end is worked out again when it has come.
 //! `models/slices.pml` has that rule.
 
 use std::collections::VecDeque;
@@ -23,6 +24,12 @@ use super::strong::Confirmation;
 
 /// A slice looks at its blocked wallets whenever claims have ended, and so only this often. They then wait where that costs nothing.
 const LOOKS_MAX: u8 = 24;
+/// Across regions an ordinary claim lasts for a round trip or two, and many others end meanwhile.
+const FAR_LOOKS_MAX: u8 = 160;
+/// A thorough sweep counts as so many looks, in one region and across them.
+const LOOKS_PER_SWEEP: u8 = LOOKS_MAX / 2;
+/// So many wallets are fetched into the cache together.
+const FETCHED: usize = 16;
 
 /// A wallet of a slice that has no answer yet.
 #[derive(Clone, Copy)]
@@ -40,6 +47,8 @@ struct OpenSlice {
     at: Timestamp,
     confirmation: Option<Confirmation>,
     unsent: Few<SliceRow>,
+    /// The wallets of those, if their answers are to be [extended](Leader::extend_answers). Otherwise empty.
+    slots: Vec<Slot>,
     pending: Vec<Pending>,
     looks: u8,
 }
@@ -79,6 +88,11 @@ impl Slices {
             .any(|it| it.slot == slot)
     }
 
+    /// Something other than the end of a claim may have freed a wallet.
+    pub(super) fn mark_dirty(&mut self) {
+        self.looked_after = None;
+    }
+
     pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
         self.unconfirmed.iter().chain(&self.confirmed).map(|it| it.caller.front)
     }
@@ -94,13 +108,14 @@ impl<B: Book> Leader<'_, B> {
             ReadMode::Strong(round) => (Some(self.confirmation(round)), Some(self.voted())),
             _ => (None, None),
         };
-        let (unsent, pending) = (Few::default(), vec![]);
-        let mut slice = OpenSlice { caller, at, confirmation, unsent, pending, looks: 0 };
+        let (unsent, slots, pending) = (Few::default(), vec![], vec![]);
+        let mut slice = OpenSlice { caller, at, confirmation, unsent, slots, pending, looks: 0 };
+        let waits_for_far_round =
+            self.spans_regions() && confirmation.is_some_and(|it| it.front_round.is_none());
+        slice.slots.reserve_exact(if waits_for_far_round { asked.wallets.len() } else { 0 });
         slice.unsent.reserve_exact(asked.wallets.len());
         let is_leased = at <= self.readable() || !self.lane.turn.keeps(Safeguard::Lease);
-        // What a far front's round shows differs from one blocked wallet to the next.
-        let may_wait = confirmation.is_none_or(|it| it.front_round.is_none());
-        let may_wait = may_wait && !self.lane.turn.unpacks_at_random();
+        let may_wait = !self.lane.turn.unpacks_at_random();
         let settled = self.settled_until().max(at);
         let mut lookups = std::mem::take(&mut self.leadership.lookups);
         lookups.wallets.extend_from_slice(&asked.wallets);
@@ -121,6 +136,9 @@ impl<B: Book> Leader<'_, B> {
                 self.read_busy_wallet(&mut slice, pending, voted);
             } else {
                 self.read_singly(slice.caller_of(place), at, wallet, asked.how);
+            }
+            if waits_for_far_round && slice.slots.len() < slice.unsent.len() {
+                slice.slots.push(slot);
             }
         }
         self.leadership.lookups = lookups;
@@ -158,9 +176,13 @@ impl<B: Book> Leader<'_, B> {
             it.at = self.move_up(it.at, it.slot, voted);
             it.voted = self.last_decided_elsewhere(it.slot, voted);
         }
-        match self.try_wallet(&mut it) {
+        match self.try_wallet(&mut it, slice.confirmation) {
             Ok(row) => slice.unsent.push(row),
             Err(Obstacle::Claim(_)) => slice.pending.push(it),
+            Err(Obstacle::Round(_)) => {
+                slice.confirmation.inspect(|&it| self.leadership.reads.unconfirmed.ask_majority(it));
+                slice.pending.push(it)
+            }
             Err(obstacle) => {
                 self.lane.turn.counters.reads_blocked += 1;
                 self.wait_singly(slice, it, obstacle)
@@ -169,7 +191,16 @@ impl<B: Book> Leader<'_, B> {
     }
 
     #[inline(always)]
-    fn try_wallet(&mut self, it: &mut Pending) -> Result<SliceRow, Obstacle> {
+    fn try_wallet(
+        &mut self,
+        it: &mut Pending,
+        confirmation: Option<Confirmation>,
+    ) -> Result<SliceRow, Obstacle> {
+        if let Some(of_slice) = confirmation.filter(|_| it.voted.is_some()) {
+            let mut own = Confirmation { voted: it.voted, ..of_slice };
+            self.heed_front_round(&mut own, it.at)?;
+            it.voted = own.voted;
+        }
         let claim = self.leadership.escrow.oldest_claim(it.slot).unwrap_or(Timestamp::MAX);
         if let Some(voted) = it.voted {
             if claim <= voted {
@@ -189,6 +220,28 @@ impl<B: Book> Leader<'_, B> {
             false => (self.leadership.reads.served.balance(book, it.slot, it.at)?, it.at),
         };
         Ok(SliceRow { place: it.place, balance, from: it.at, until: until.max(it.at) })
+    }
+
+    /// The floor has risen since they were read. A read's other wallet may be far away, and have moved up meanwhile.
+    fn extend_answers(&self, slice: &mut OpenSlice) {
+        let (book, escrow, settled) =
+            (&self.ledger.book, &self.leadership.escrow, self.settled_until());
+        let slots = std::mem::take(&mut slice.slots);
+        for (rows, slots) in slice.unsent.chunks_mut(FETCHED).zip(slots.chunks(FETCHED)) {
+            slots.iter().for_each(|&it| book.prefetch(it));
+            escrow.fetch(slots.iter().copied());
+            for (row, &slot) in rows.iter_mut().zip(slots) {
+                if book.ceiling(slot) <= row.from {
+                    let claim = escrow.oldest_claim(slot).unwrap_or(Timestamp::MAX);
+                    row.until = row.until.max(settled.min(claim - Span::NANOSECOND));
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn spans_regions(&self) -> bool {
+        self.lane.turn.config.topology.regions > 1
     }
 
     /// Neither we nor a successor will stamp anything new at or below this.
@@ -229,20 +282,21 @@ impl<B: Book> Leader<'_, B> {
 
     fn look_again(&mut self, slice: &mut OpenSlice) {
         slice.looks = slice.looks.saturating_add(1);
-        let may_wait = slice.looks < LOOKS_MAX && !self.lane.turn.unpacks_at_random();
+        let looks_max = if self.spans_regions() { FAR_LOOKS_MAX } else { LOOKS_MAX };
+        let may_wait = slice.looks < looks_max && !self.lane.turn.unpacks_at_random();
         let mut pending = std::mem::take(&mut slice.pending);
         let count = pending.len();
         self.leadership.escrow.fetch(pending.iter().map(|it| it.slot));
         pending.iter().for_each(|it| self.ledger.book.prefetch(it.slot));
         pending.retain_mut(|it| {
-            match self.try_wallet(it) {
+            match self.try_wallet(it, slice.confirmation) {
                 Ok(row) => {
                     if slice.unsent.is_empty() {
                         slice.unsent.reserve_exact(count);
                     }
                     slice.unsent.push(row)
                 }
-                Err(Obstacle::Claim(_)) if may_wait => return true,
+                Err(Obstacle::Claim(_) | Obstacle::Round(_)) if may_wait => return true,
                 Err(obstacle) => self.wait_singly(slice, *it, obstacle),
             }
             false
@@ -267,9 +321,9 @@ impl<B: Book> Leader<'_, B> {
 
     /// So a quiet group, which has few events, keeps no slice open for long either.
     pub(crate) fn age_slices(&mut self) {
-        self.leadership.reads.slices.looked_after = None;
+        self.leadership.reads.slices.mark_dirty();
         for slice in &mut self.leadership.reads.slices.confirmed {
-            slice.looks = slice.looks.saturating_add(LOOKS_MAX / 2);
+            slice.looks = slice.looks.saturating_add(LOOKS_PER_SWEEP);
         }
     }
 
@@ -296,6 +350,7 @@ impl<B: Book> Leader<'_, B> {
 
     fn confirm_slice(&mut self, mut slice: OpenSlice) {
         self.leadership.reads.slices.unconfirmed_wallets -= slice.len();
+        self.extend_answers(&mut slice);
         if !slice.pending.is_empty() {
             self.look_again(&mut slice);
         }
