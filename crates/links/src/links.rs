@@ -59,6 +59,8 @@ struct Link {
     named_at: Monotonic,
     /// When its next frame is due, by [`Links::listened`], if it leads a group of ours.
     due: Span,
+    /// Whether that is by its promise.
+    is_promised: bool,
     sent_at: Monotonic,
     /// Counts up to [`STREAM_FRAMES`].
     streak: u8,
@@ -205,7 +207,7 @@ impl Links {
         let promises_next_frame = header.promises_next_frame && !link.trips.is_unsteady;
         link.due = self.listened
             + if promises_next_frame { timing::NEXT_FRAME } else { timing::HEARTBEAT };
-        link.pinged = None;
+        (link.is_promised, link.pinged) = (promises_next_frame, None);
         link.heard = (header.from_boot, header.sequence);
         link.trips.hear(
             self.lags.hear(from.node, &mut link.round_trips, header, now),
@@ -227,6 +229,15 @@ impl Links {
     /// How late a leader's next frame is, of any group or none.
     pub fn overdue(&self, peer: Endpoint) -> Span {
         self.listened - self.links.get(&peer).map_or(Span::ZERO, |link| link.due)
+    }
+
+    /// The busy peers whose promised frames are so late that they may be gone, until their groups have been taken over.
+    pub fn broken_streams(&self) -> impl Iterator<Item = Endpoint> {
+        let is_broken = |link: &Link| {
+            link.is_promised
+                && (timing::SWEEP..timing::SILENCE).contains(&(self.listened - link.due))
+        };
+        self.streams.iter().copied().filter(move |it| self.links.get(it).is_some_and(is_broken))
     }
 
     /// Whether what we sent to `peer` at that time, or its answer, may be among frames that were lost.

@@ -80,6 +80,8 @@ counters! {
     sections
     /// Transfers that committed without leaving their sections.
     section_commits
+    /// Times that a section's credits were sent to a participant again.
+    sections_resent
     /// Transfers that their owner's leader handled singly, outside a section.
     unpacked
     /// Credits that came in a section, and that a participant handled singly.

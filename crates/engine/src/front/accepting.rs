@@ -150,7 +150,9 @@ impl Front {
                 RequestTime { sent: Monotonic::MAX, ..time },
             );
         }
-        while let Some((window, token, arrival)) = self.admission.next(lane.turn.now) {
+        while self.started() < lane.turn.config.limits.requests
+            && let Some((window, token, arrival)) = self.admission.next(lane.turn.now)
+        {
             self.admit(lane, window, token, arrival);
             if lane.peers.inbox.len() >= messages_max {
                 return true;

@@ -21,6 +21,13 @@ impl Front {
         let groups = lane.turn.config.topology.sharding.groups;
         let is_leaderless = |group| group < groups && lane.peers.routes.leader(group).is_none();
         self.admission.expect_backlog(lane.turn.now, is_leaderless);
+        for peer in lane.peers.links.broken_streams() {
+            self.admission.make_room(lane.turn.now);
+            // If it is gone, a hasty transfer that counts on its clock may have to be aborted and begun again.
+            if lane.turn.is_in_our_region(peer.node) {
+                lane.order.pause_haste(&lane.turn, timing::HASTE_WARY);
+            }
+        }
         let new_leaders = std::mem::take(&mut lane.peers.routes.new_leaders);
         self.admission.count_new_leaders(lane.turn.now, new_leaders);
         self.admission

@@ -372,13 +372,7 @@ impl<B: Book> Leader<'_, B> {
         let leader = self.lane.peers.routes.leader(group).filter(|_| self.is_checked(group));
         let at = leader.map(|leader| {
             let (turn, peers) = (&*self.lane.turn, &*self.lane.peers);
-            let prepares = PrepareHead {
-                owner: self.ledger.group,
-                term: self.leadership.term,
-                watermark: self.leadership.coordinator.prepares.watermark,
-                participant_term: peers.routes.term(group),
-            };
-            let credits = Batch::new(CreditHead { prepares, needs_clock: false });
+            let credits = Batch::new(self.credit_head(group));
             let is_near = self.lane.order.is_near(turn, peers, leader.node);
             let party = Party::new(group, peers.sent_now(turn, group));
             draft.parties.push((party, Recipient { leader, is_near, credits }));
@@ -386,6 +380,16 @@ impl<B: Book> Leader<'_, B> {
         });
         draft.party_of.insert(group, at);
         at
+    }
+
+    pub(super) fn credit_head(&self, group: GroupId) -> CreditHead {
+        let prepares = PrepareHead {
+            owner: self.ledger.group,
+            term: self.leadership.term,
+            watermark: self.leadership.coordinator.prepares.watermark,
+            participant_term: self.lane.peers.routes.term(group),
+        };
+        CreditHead { prepares, needs_clock: false }
     }
 
     /// Logs the draft's rows, if it has any, and sends the other groups theirs.

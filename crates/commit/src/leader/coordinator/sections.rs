@@ -3,8 +3,10 @@
 //! **The rule of commit stays a rule for rows.** A row commits once the section is in the log and its own groups
 //! have voted, at the highest of their stamps. So it waits for no group that it does not touch.
 //!
-//! Anything else that happens to a row, such as a no, a silence or a second request, first *unpacks* it into the
+//! Anything else that happens to a row, such as a no, a [long silence](late) or a second request, first *unpacks* it into the
 //! [`Attempt`] that it would have been. Its claims stay as they are. `models/sections.pml` has the argument.
+
+mod late;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -13,11 +15,11 @@ use meridian_links::Sent;
 use meridian_model::packing::Unpacker;
 use meridian_model::section::{SECTION_ROWS_MAX, Section};
 use meridian_model::{Endpoint, GroupId, fetch_all, fetch_each, prefetch_all, prefetch_whole};
+use meridian_protocol::Caller;
 use meridian_protocol::ports::{Book, Serial};
 use meridian_protocol::wire::{
     Batch, CallId, Confirmation, LedgerMessage, Message, Stamped, StampedHead,
 };
-use meridian_protocol::{Caller, timing};
 use meridian_time::{Monotonic, Timestamp};
 use rand::Rng;
 
@@ -493,32 +495,6 @@ impl<B: Book> Leader<'_, B> {
         self.ledger.unpack(prepare);
         self.lane.turn.counters.unpacked += 1;
         true
-    }
-
-    /// Unpacks the rows that the sweep of attempts may have to ask about again, or to give up.
-    pub(super) fn sweep_own_sections(&mut self) {
-        let (sections, lane) = (&mut self.leadership.coordinator.sections.open, &mut self.lane);
-        let mut late = vec![];
-        sections.retain(|it| !it.is_over());
-        for section in sections.iter() {
-            let is_old = lane.turn.now - section.opened_at > timing::ATTEMPT;
-            let mut is_late = |it: &Party| {
-                it.votes_missing > 0
-                    && (lane.peers.should_resend(
-                        lane.turn,
-                        it.group,
-                        Some(it.sent),
-                        timing::RESEND,
-                    ) || lane.peers.routes.leader(it.group).is_none())
-            };
-            let are_late = Vec::from_iter(section.lists.parties.iter().map(&mut is_late));
-            let awaits = |it: &Share| !it.has_voted && are_late[usize::from(it.party)];
-            let rows = section
-                .rows_left()
-                .filter(|it| is_old || section.lists.shares[it.1.shares()].iter().any(awaits));
-            late.extend(rows.map(|(row, _)| section.head.attempt(&section.rows, row).serial));
-        }
-        late.into_iter().for_each(|serial| _ = self.unpack(serial));
     }
 
     /// For the simulator.

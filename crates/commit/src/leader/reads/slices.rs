@@ -180,7 +180,9 @@ impl<B: Book> Leader<'_, B> {
             Ok(row) => slice.unsent.push(row),
             Err(Obstacle::Claim(_)) => slice.pending.push(it),
             Err(Obstacle::Round(_)) => {
-                slice.confirmation.inspect(|&it| self.leadership.reads.unconfirmed.ask_majority(it));
+                slice
+                    .confirmation
+                    .inspect(|&it| self.leadership.reads.unconfirmed.ask_majority(it));
                 slice.pending.push(it)
             }
             Err(obstacle) => {

@@ -70,6 +70,8 @@ pub struct Admission<T> {
     swept_at: Monotonic,
     /// Until then its queues are the backlog of an outage.
     excused_until: Monotonic,
+    /// Until then the queues have as much room again as the lane has, since a failover may be under way.
+    roomy_until: Monotonic,
     /// How many groups have had new leaders in quick succession, and when the last did.
     new_leaders: (usize, Monotonic),
 }
@@ -91,6 +93,7 @@ impl<T> Admission<T> {
             strain: Span::ZERO,
             swept_at: Monotonic::ZERO,
             excused_until: Monotonic::ZERO,
+            roomy_until: Monotonic::ZERO,
             new_leaders: (0, Monotonic::ZERO),
         }
     }
@@ -113,10 +116,9 @@ impl<T> Admission<T> {
         waited: Span,
         kept: usize,
     ) -> AdmissionDecision {
-        let (queued, room) = (
-            self.queues[group as usize].weight(),
-            self.requests_max.saturating_sub(kept + self.queued),
-        );
+        let most = if now < self.roomy_until { 2 * self.requests_max } else { self.requests_max };
+        let (queued, room) =
+            (self.queues[group as usize].weight(), most.saturating_sub(kept + self.queued));
         if waited > WAIT_MAX {
             return AdmissionDecision::Refuse(Overload::Waited);
         }
@@ -127,7 +129,9 @@ impl<T> Admission<T> {
         if self.shares.of(token).held() >= room * HELD_PER_ROOM {
             return AdmissionDecision::Refuse(Overload::Full);
         }
-        if queued == 0 && self.has_room(now, group) || self.may_pass(group, token) {
+        if kept >= self.requests_max {
+            AdmissionDecision::Queue
+        } else if queued == 0 && self.has_room(now, group) || self.may_pass(group, token) {
             AdmissionDecision::Start
         } else {
             AdmissionDecision::Queue
@@ -175,6 +179,11 @@ impl<T> Admission<T> {
         if self.is_outage_of(is_leaderless) {
             self.excused_until = now + AFTERMATH;
         }
+    }
+
+    /// At a high rate a lane fills before a failover ends. A refused request would come back much later than one that waits here.
+    pub fn make_room(&mut self, now: Monotonic) {
+        self.roomy_until = now + WAIT_MAX;
     }
 
     /// A lost region's groups can have new leaders before any queue has formed for the old ones. Its callers'
