@@ -194,6 +194,13 @@ impl Body {
         }
     }
 
+    #[inline(always)]
+    pub(super) fn prefetch_tail(&self) {
+        if let Tail::Long(bytes) = &self.tail {
+            meridian_model::prefetch_all(bytes);
+        }
+    }
+
     /// Of all its fields, the parity too.
     #[inline(always)]
     pub(super) fn parity(&self) -> u8 {

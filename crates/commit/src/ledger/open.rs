@@ -153,6 +153,12 @@ impl OpenPrepares {
         wanted[..count].iter().for_each(|&at| self.sections[at].fetch_contents());
     }
 
+    /// For one that is here by itself.
+    #[inline(always)]
+    pub(super) fn prefetch(&self, number: PrepareNumber) {
+        self.singles.prefetch(number);
+    }
+
     /// If the first of these commits is of a section's row: that section, and all up to the first that is not of its rows.
     #[inline(always)]
     pub(super) fn run_at_start_of<'a, T>(

@@ -106,6 +106,7 @@ fn may_pass_limit(content: &[u8], wallet: WalletId) -> bool {
 
 /// So many Commits are fetched into the cache together.
 const COMMITS_AT_ONCE: usize = 96;
+const _: () = assert!(COMMITS_AT_ONCE <= u128::BITS as usize);
 /// The Commits of a few sections come by turns, and each section is tested only once for all of them.
 const CHECKED_MAX: usize = 4;
 
@@ -413,10 +414,11 @@ impl<B: Book> Ledger<B> {
             slots[count % slots.len()] = slot;
             count += 1;
         };
+        let (all, mut singles) = (commits, 0u128);
         while let [(number, _), rest @ ..] = commits {
             let Some((at, run)) = open.run_at_start_of(commits) else {
-                let single = open.get(*number).filter(|it| it.committed.is_none());
-                single.inspect(|it| it.body.for_each_posting(|it| add(it.slot)));
+                open.prefetch(*number);
+                singles |= 1 << (all.len() - commits.len());
                 commits = rest;
                 continue;
             };
@@ -427,6 +429,13 @@ impl<B: Book> Ledger<B> {
                 }
             }
             commits = &commits[run.len()..];
+        }
+        while singles != 0 {
+            let single = open.get(all[singles.trailing_zeros() as usize].0);
+            single.inspect(|it| it.body.prefetch_tail());
+            let unposted = single.filter(|it| it.committed.is_none());
+            unposted.inspect(|it| it.body.for_each_posting(|it| add(it.slot)));
+            singles &= singles - 1;
         }
         let slots = &slots[..count.min(slots.len())];
         self.state.digests.fetch_sums(slots);
