@@ -17,10 +17,10 @@ pub(super) trait Parity: Copy {
 }
 
 /// A map of up to `64 * WORDS` neighbouring slots. A key with a flipped bit would pass for a missing one, so a
-/// bitmap tells which there are.
+/// bitmap tells which there are. It is kept twice, so a slot that it lacks needs no search of the map.
 pub(super) struct CheckedMap<T, const WORDS: usize> {
     values: FxHashMap<Slot, Cell<(T, i64)>>,
-    keys: Box<[u64; WORDS]>,
+    keys: Box<[[u64; 2]; WORDS]>,
     pub has_met_flip: Cell<bool>,
 }
 
@@ -28,7 +28,7 @@ impl<T, const WORDS: usize> Default for CheckedMap<T, WORDS> {
     fn default() -> Self {
         Self {
             values: FxHashMap::default(),
-            keys: Box::new([0; WORDS]),
+            keys: Box::new([[0; 2]; WORDS]),
             has_met_flip: Cell::new(false),
         }
     }
@@ -46,9 +46,13 @@ impl<T: Parity, const WORDS: usize> CheckedMap<T, WORDS> {
         if self.values.is_empty() {
             return None;
         }
-        let (found, (word, bit)) = (self.values.get(&slot).map(Cell::get), Self::bit(slot));
-        let is_whole = found.is_none_or(|(value, parity)| value.parity() == parity);
-        if !is_whole || found.is_some() != (self.keys[word] & bit != 0) {
+        let (word, bit) = Self::bit(slot);
+        let [keys, copy] = self.keys[word];
+        if (keys | copy) & bit == 0 {
+            return None;
+        }
+        let found = self.values.get(&slot).map(Cell::get);
+        if keys != copy || found.is_none_or(|(value, parity)| value.parity() != parity) {
             self.has_met_flip.set(true);
         }
         found.map(|it| it.0)
@@ -61,17 +65,21 @@ impl<T: Parity, const WORDS: usize> CheckedMap<T, WORDS> {
 
     pub fn insert(&mut self, slot: Slot, value: T) {
         let (word, bit) = Self::bit(slot);
-        self.keys[word] |= bit;
+        self.keys[word] = self.keys[word].map(|it| it | bit);
         self.values.insert(slot, Cell::new((value, value.parity())));
     }
 
     pub fn remove(&mut self, slot: Slot) {
         let (word, bit) = Self::bit(slot);
-        self.keys[word] &= !bit;
+        self.keys[word] = self.keys[word].map(|it| it & !bit);
         self.values.remove(&slot);
         if self.values.capacity() > 8 * self.values.len().max(8) {
             self.values.shrink_to(2 * self.values.len());
         }
+    }
+
+    pub fn len(&self) -> usize {
+        self.values.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Slot, T)> {
@@ -163,10 +171,11 @@ impl Parity for i64 {
 
 #[test]
 fn a_flipped_bit_in_a_value_a_key_or_the_bitmap_is_met_at_the_next_use() {
-    let faults: [fn(&mut CheckedMap<i64, 1>); 3] = [
+    let faults: [fn(&mut CheckedMap<i64, 1>); 4] = [
         |map| map.values.get_mut(&1).unwrap().get_mut().0 ^= 1_024,
         |map| map.values = map.values.drain().map(|(slot, it)| (slot ^ 4, it)).collect(),
-        |map| map.keys[0] ^= 2,
+        |map| map.keys[0][0] ^= 2,
+        |map| map.keys[0][1] ^= 2,
     ];
     for fault in faults {
         let mut map = CheckedMap::default();

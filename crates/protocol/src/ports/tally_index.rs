@@ -97,6 +97,16 @@ struct Held {
     amount: i64,
 }
 
+impl Held {
+    /// In place of `from`: the wallet has just one reservation, which is this amount and expires at `until`.
+    const LONE: Timestamp = Timestamp::MAX;
+
+    #[inline(always)]
+    fn is_lone(self) -> bool {
+        self.from == Self::LONE
+    }
+}
+
 impl Parity for Held {
     #[inline]
     fn parity(self) -> i64 {
@@ -118,14 +128,18 @@ impl Parity for Amendments {
 /// The wallets of [`PART_WALLETS`] slots.
 #[derive(Default)]
 struct Part {
-    /// By wallet and expiry.
+    /// By wallet and expiry. Most wallets with a hold have just one, and that is only in the next table.
     reserved: CheckedSums<(Slot, Timestamp)>,
-    /// For each wallet in `reserved`. A question outside the span moves it, at the cost of what expires in between.
+    /// For each wallet with a reservation. A question outside the span moves it, at the cost of what expires in between.
     held: CheckedMap<Held, { PART_WALLETS / 64 }>,
     amended: CheckedMap<Amendments, { PART_WALLETS / 64 }>,
     swept: (Slot, Timestamp),
+    /// No lone reservation expires before this.
+    first_lone_expiry: Timestamp,
+    /// How many wallets the sweeps have earned a look at since the lone ones were last gone through.
+    looks_earned: usize,
     holds: usize,
-    /// Of `reserved` and `amended`, kept from the changes that are made to them.
+    /// Of the reservations and `amended`, kept from the changes that are made to them.
     digest: u64,
 }
 
@@ -206,7 +220,9 @@ impl TallyIndex {
         let held = part.held.get(slot);
         self.note_flips(part);
         let Some(mut held) = held else { return 0 };
-        if !(held.from..=held.until).contains(&at) {
+        if held.is_lone() {
+            return if at <= held.until { held.amount } else { 0 };
+        } else if !(held.from..=held.until).contains(&at) {
             held = part.moved_to(at, slot, held);
             part.held.replace(slot, held);
             self.note_flips(part);
@@ -283,8 +299,18 @@ impl Part {
 
     fn reserve(&mut self, slot: Slot, expiry: Timestamp, amount: i64) {
         self.digest = self.digest.wrapping_add(reservation_digest(slot, expiry, amount));
-        let nothing = Held { from: Timestamp::ZERO, until: Timestamp::MAX, amount: 0 };
+        let nothing = Held { from: Held::LONE, until: expiry, amount: 0 };
         let mut held = self.held.get(slot).unwrap_or(nothing);
+        if held.is_lone() && held.until == expiry {
+            self.first_lone_expiry = self.first_lone_expiry.min(expiry);
+            return match held.amount.wrapping_add(amount) {
+                0 => self.held.remove(slot),
+                amount => self.held.insert(slot, Held { amount, ..held }),
+            };
+        } else if held.is_lone() {
+            self.reserved.add((slot, held.until), held.amount);
+            held.from = Timestamp::ZERO;
+        }
         if expiry >= held.from {
             (held.until, held.amount) = (held.until.min(expiry), held.amount.wrapping_add(amount));
         }
@@ -305,6 +331,20 @@ impl Part {
         for ((slot, expiry), amount) in Vec::from_iter(expired) {
             self.reserve(slot, expiry, amount.wrapping_neg());
         }
+        self.looks_earned += SWEPT_PER_WRITE * WRITES_PER_SWEEP;
+        if self.first_lone_expiry < horizon && self.looks_earned >= self.held.len() {
+            self.sweep_lone(horizon);
+        }
+    }
+
+    #[cold]
+    fn sweep_lone(&mut self, horizon: Timestamp) {
+        let lone = || self.held.iter().filter(|it| it.1.is_lone());
+        let first = lone().map(|it| it.1.until).filter(|&it| it >= horizon).min();
+        for (slot, held) in Vec::from_iter(lone().filter(|it| it.1.until < horizon)) {
+            self.reserve(slot, held.until, held.amount.wrapping_neg());
+        }
+        (self.first_lone_expiry, self.looks_earned) = (first.unwrap_or(Timestamp::MAX), 0);
     }
 
     #[inline(never)]
@@ -312,16 +352,27 @@ impl Part {
         let between = self.reservations(slot, from.min(at)).take_while(|it| it.0 < from.max(at));
         let change = if at < from { i64::wrapping_add } else { i64::wrapping_sub };
         let until = self.reservations(slot, at).next().map_or(Timestamp::MAX, |it| it.0);
-        Held { from: at, until, amount: between.map(|it| it.1).fold(amount, change) }
+        Held {
+            from: at.min(Held::LONE - Span::NANOSECOND),
+            until,
+            amount: between.map(|it| it.1).fold(amount, change),
+        }
     }
 
     fn is_intact(&self) -> bool {
         let amended = self.amended.iter().map(|(slot, it)| it.digest(slot));
         let mut digest = amended.fold(0, u64::wrapping_add);
-        let mut unexplained = self.held.iter().map(|it| it.1.amount).fold(0, i64::wrapping_add);
+        let mut unexplained = 0i64;
+        for (slot, held @ Held { until, amount, .. }) in self.held.iter() {
+            match held.is_lone() {
+                true => digest = digest.wrapping_add(reservation_digest(slot, until, amount)),
+                false => unexplained = unexplained.wrapping_add(amount),
+            }
+        }
         for ((slot, expiry), amount) in self.reserved.after(None) {
             digest = digest.wrapping_add(reservation_digest(slot, expiry, amount));
             match self.held.get(slot) {
+                Some(held) if held.is_lone() => return false,
                 Some(held) if expiry < held.from => {}
                 Some(held) if expiry >= held.until => {
                     unexplained = unexplained.wrapping_sub(amount)
@@ -348,10 +399,13 @@ fn any_change_to_a_reservation_or_to_terms_in_memory_is_noticed() {
             )
         },
     ];
-    for fault in faults {
+    for (fault, is_lone) in faults.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let (mut index, amendment) =
             (TallyIndex::default(), Amendment::Status(WalletStatus::Frozen));
         index.restore(Tally::Expiring { expiry: AT, slot: 1 }.key(), 5);
+        if !is_lone {
+            index.restore(Tally::Expiring { expiry: AT + Span::NANOSECOND, slot: 1 }.key(), 2);
+        }
         index.restore(Tally::Amended { slot: 2, at: AT, amendment }.key(), 1);
         assert!(index.is_intact(0..3));
         fault(&mut index.parts[0]);
@@ -436,11 +490,13 @@ fn expired_holds_leave_memory_although_no_wallet_near_them_gets_a_new_one() {
     let (mut index, at) = (TallyIndex::default(), |secs| Timestamp::ZERO + Span::from_secs(secs));
     for (first, now) in [(0, 1), (2 * PART_WALLETS as Slot, 100)] {
         for slot in first..first + 1_000 {
-            index.add(Tally::Expiring { expiry: at(now + 1), slot }.key(), 5, at(now));
+            for life in 1..=1 + i64::from(slot % 2) {
+                index.add(Tally::Expiring { expiry: at(now + life), slot }.key(), 5, at(now));
+            }
         }
     }
     assert_eq!([0, 2].map(|part| index.parts[part].reserved.len()), [0, 1_000]);
-    assert_eq!(index.parts[0].held.iter().count(), 0);
+    assert_eq!([0, 2].map(|part| index.parts[part].held.len()), [0, 1_000]);
 }
 
 #[test]
