@@ -52,17 +52,6 @@ impl<T> FairQueue<T> {
     }
 
     pub fn push(&mut self, token: TokenId, weight: usize, item: T) {
-        self.push_ahead_if(token, weight, item, |_, _| false)
-    }
-
-    /// It goes to the head of its token's line if it `precedes` the item in the middle, and otherwise to the end.
-    pub fn push_ahead_if(
-        &mut self,
-        token: TokenId,
-        weight: usize,
-        item: T,
-        precedes: impl FnOnce(&T, &T) -> bool,
-    ) {
         assert!(weight > 0);
         let own = self.lines.iter().position(|it| it.token == token);
         let at = own.or_else(|| self.lines.iter().position(|it| it.weight == 0));
@@ -73,10 +62,7 @@ impl<T> FairQueue<T> {
         let line = &mut self.lines[at];
         line.served = if own.is_some() { line.served.max(self.served) } else { self.served };
         (line.token, line.weight) = (token, line.weight + weight);
-        match line.items.get(line.items.len() / 2) {
-            Some((_, middle)) if precedes(&item, middle) => line.items.push_front((weight, item)),
-            _ => line.items.push_back((weight, item)),
-        }
+        line.items.push_back((weight, item));
         self.weight += weight;
     }
 

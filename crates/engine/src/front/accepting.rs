@@ -133,8 +133,7 @@ impl Front {
             AdmissionDecision::Start => self.admit(lane, window, token, arrival),
             AdmissionDecision::Queue => {
                 lane.turn.counters.queued += 1;
-                let is_older = |it: &Arrival, other: &Arrival| it.deadline < other.deadline;
-                self.admission.queue_by_age(now - waited, window, token, arrival, is_older);
+                self.admission.queue(now - waited, window, token, arrival);
             }
             AdmissionDecision::Refuse(cause) => refuse(lane, ticket, cause.refusal()),
         }

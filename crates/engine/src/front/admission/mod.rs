@@ -149,26 +149,11 @@ impl<T> Admission<T> {
     }
 
     pub fn queue(&mut self, sent: Monotonic, group: GroupId, token: TokenId, item: T) {
-        self.queue_by_age(sent, group, token, item, |_, _| false)
-    }
-
-    /// In a failover, a request that `is_older` than most of those that wait has already waited at the lost node.
-    pub fn queue_by_age(
-        &mut self,
-        sent: Monotonic,
-        group: GroupId,
-        token: TokenId,
-        item: T,
-        is_older: impl FnOnce(&T, &T) -> bool,
-    ) {
-        let may_pass = sent < self.roomy_until;
         let queue = &mut self.queues[group as usize];
         if queue.weight() == 0 {
             self.waiting.push_back(group);
         }
-        queue.push_ahead_if(token, 1, (sent, item), |it, other| {
-            may_pass && is_older(&it.1, &other.1)
-        });
+        queue.push(token, 1, (sent, item));
         self.queued += 1;
         self.shares.change(token, |it| it.queued += 1);
     }
