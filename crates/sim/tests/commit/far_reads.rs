@@ -93,6 +93,26 @@ fn a_strong_read_of_a_far_wallet_takes_one_round_trip_and_under_two_if_it_is_bus
 }
 
 #[test]
+fn a_read_of_a_busy_far_wallet_stays_in_its_slice_and_asks_for_its_near_wallet_once()
+-> Result<(), Violation> {
+    let mut regions = Regions::apart(60)?;
+    regions.world.unpack_at_random(0);
+    regions.is_busy = true;
+    regions.slowest(&[READER, MERCHANT], ReadAt::Strong)?;
+    let counts = |it: &Regions| {
+        let counters = it.world.coverage();
+        ["reads_blocked", "reads_unpacked", "reads_moved_up"]
+            .map(|name| counters.get(name).copied().unwrap_or(0))
+    };
+    let [blocked, unpacked, moved_up] = counts(&regions);
+    regions.slowest(&[READER, MERCHANT], ReadAt::Strong)?;
+    let [more_blocked, rest @ ..] = counts(&regions);
+    assert_eq!((more_blocked, rest), (blocked + 30, [unpacked, moved_up]));
+    regions.world.run_for(Span::from_secs(2))?;
+    regions.world.judge()
+}
+
+#[test]
 fn a_far_read_is_served_while_either_follower_is_down() -> Result<(), Violation> {
     for follower in 1..3 {
         let mut regions = Regions::apart(60)?;

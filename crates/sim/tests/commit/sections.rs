@@ -179,3 +179,26 @@ fn a_row_whose_answer_is_lost_is_sent_again_without_the_others_and_stays_packed(
     assert_eq!(story.balances(&[alice, bob, carol]), [95, 3, 2]);
     Ok(())
 }
+
+#[test]
+fn rows_stay_packed_while_a_participant_changes_its_leader() -> Ending {
+    let mut story = story_with(0, 1)?;
+    let ([alice], [bob], [carol]) = (story.open(0, [100]), story.open(1, [0]), story.open(2, [0]));
+    assert!(story.pays(&[(alice, -1), (bob, 1)]) && story.pays(&[(alice, -1), (carol, 1)]));
+    story.wait(SECOND)?;
+    let counts = |story: &Story| {
+        ["section_commits", "sections_resent", "unpacked", "credits_unpacked"]
+            .map(|it| story.count(it))
+    };
+    story.stop(&[story.nodes(1)[0]]);
+    let [commits, _, unpacked, credits_unpacked] = counts(&story);
+    let calls = [1, 2, 3].map(|it| story.send(&[(alice, -2 * it), (bob, it), (carol, it)]));
+    assert_eq!(calls.map(|it| story.verdict(it)), [Verdict::Confirmed; 3]);
+    let [more_commits, resent, rest @ ..] = counts(&story);
+    assert_eq!((more_commits, rest), (commits + 3, [unpacked, credits_unpacked]));
+    assert!(resent > 0);
+    assert_eq!(story.balances(&[alice, bob, carol]), [86, 7, 7]);
+    story.start_all(&[]);
+    story.wait(SECOND * 5)?;
+    story.world.judge()
+}

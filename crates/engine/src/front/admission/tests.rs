@@ -226,6 +226,19 @@ fn nothing_is_refused_for_a_failover() {
 }
 
 #[test]
+fn a_full_lane_queues_as_many_again_for_a_second_after_a_peer_has_fallen_silent() {
+    let mut admission = Admission::<()>::new(Profile::ONE_REGION, 1_000, 2, 1);
+    admission.make_room(Monotonic::ZERO);
+    let mut decide = |millis, kept| {
+        admission.decide(Monotonic::ZERO + MILLISECOND * millis, 0, 0, Span::ZERO, kept)
+    };
+    assert!(matches!(decide(999, 999), AdmissionDecision::Start));
+    assert!(matches!(decide(999, 1_000), AdmissionDecision::Queue));
+    assert!(matches!(decide(999, 2_000), AdmissionDecision::Refuse(Overload::Full)));
+    assert!(matches!(decide(1_000, 1_000), AdmissionDecision::Refuse(Overload::Full)));
+}
+
+#[test]
 fn a_queue_is_no_overload_just_after_a_third_of_the_groups_have_changed_leader() {
     let is_overloaded_after = |new_leaders: [usize; 2]| {
         let at = |millis: i64| Monotonic::ZERO + Span::from_millis(millis);
