@@ -65,12 +65,18 @@ fn send(peers: &mut Peers, to: Endpoint, group: GroupId, message: LedgerMessage)
 pub fn vote_for_leader<B>(ledger: &mut Ledger<B>, lane: Context, first: PrepareNumber) {
     let State { prepared, participant_votes, .. } = &mut ledger.state;
     let mut votes = Outbox::new(LedgerMessage::Votes);
-    for (position, OpenPrepare { attempt, .. }) in prepared.iter_from(first) {
+    for (position, open @ OpenPrepare { attempt, stamp, .. }) in prepared.iter_from(first) {
         let (owner, serial) = (attempt.owner, attempt.serial);
+        // A row leaves its section before its vote is revised. To recall it would cost a search.
+        let mut vote = || match open.is_in_section() && serial >= participant_votes.watermark(owner)
+        {
+            true => VoteState::Prepared(stamp),
+            false => participant_votes.recall(attempt),
+        };
         if owner != ledger.group
             && let Some(to) = lane.peers.routes.leader(owner)
             && lane.turn.is_in_our_region(to.node)
-            && let VoteState::Prepared(at) = participant_votes.recall(attempt)
+            && let VoteState::Prepared(at) = vote()
         {
             lane.turn.counters.votes_from_followers += 1;
             let head = StampedHead { from: ledger.group, term: serial.term };

@@ -270,6 +270,14 @@ impl Summing {
 }
 
 impl Agreement {
+    /// Before so many commits, which would otherwise miss the cache at each peer's, one after another.
+    #[inline]
+    pub(super) fn fetch_sums(&self, commits: usize) {
+        if 2 * commits >= self.pairs.len() {
+            meridian_model::fetch_each(self.pairs.values());
+        }
+    }
+
     #[inline(always)]
     pub(super) fn add_to_sum(&mut self, peer: GroupId, second: Second, hash: u64) {
         match self.pairs.get_mut(&peer) {

@@ -194,11 +194,13 @@ impl Body {
         }
     }
 
+    /// Returns the slot of its first posting.
     #[inline(always)]
-    pub(super) fn prefetch_tail(&self) {
+    pub(super) fn prefetch_tail(&self) -> Option<Slot> {
         if let Tail::Long(bytes) = &self.tail {
             meridian_model::prefetch_all(bytes);
         }
+        (self.postings > 0).then_some(self.slot)
     }
 
     /// Of all its fields, the parity too.

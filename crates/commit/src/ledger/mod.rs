@@ -201,6 +201,7 @@ impl<B: Book> Ledger<B> {
     /// Returns how many records the entry held. It may end half-way, with [`Ledger::flaw`].
     pub fn apply(&mut self, entry: &[u8]) -> u64 {
         let before = self.records_applied;
+        self.state.participant_votes.fetch_ranges(entry.len());
         let applied = self.apply_items(Items::of(entry));
         self.note(applied);
         self.records_applied - before

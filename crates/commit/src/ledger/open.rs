@@ -9,7 +9,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::section::Section;
-use meridian_model::{GroupId, fetch_all};
+use meridian_model::{GroupId, fetch_all, prefetch_whole};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
 
@@ -66,6 +66,10 @@ impl<'a> OpenPrepare<'a> {
             Source::Single(body) => Cow::Borrowed(body),
             Source::Row(rows, row) => Cow::Owned(Body::of_row(rows, row)),
         }
+    }
+
+    pub fn is_in_section(&self) -> bool {
+        matches!(self.source, Source::Row(..))
     }
 
     pub fn posts_to(&self, slot: u32) -> bool {
@@ -135,8 +139,8 @@ impl OpenPrepares {
         self.firsts.partition_point(|&it| it <= number).checked_sub(1)
     }
 
-    /// By the time of their Commits the sections have left the cache.
-    pub(super) fn fetch_sections<T>(&self, mut commits: &[(PrepareNumber, T)]) {
+    /// By the time of their Commits the sections have left the cache. Returns how many commits, from the last back, it has left out.
+    pub(super) fn fetch_sections<T>(&self, mut commits: &[(PrepareNumber, T)]) -> usize {
         let (mut wanted, mut count) = ([0; FETCHED_MAX], 0);
         while let [(number, _), rest @ ..] = commits
             && count < FETCHED_MAX
@@ -151,12 +155,27 @@ impl OpenPrepares {
         }
         wanted[..count].iter().for_each(|&at| fetch_all(std::slice::from_ref(&self.sections[at])));
         wanted[..count].iter().for_each(|&at| self.sections[at].fetch_contents());
+        commits.len()
     }
 
-    /// For one that is here by itself.
+    /// For one that is here by itself, in steps from 0. The second returns its first slot.
     #[inline(always)]
-    pub(super) fn prefetch(&self, number: PrepareNumber) {
-        self.singles.prefetch(number);
+    pub fn prefetch_single(&self, number: PrepareNumber, step: u8) -> Option<u32> {
+        match step {
+            0 => self.singles.prefetch(number).then_some(None)?,
+            1 => self.singles.get(number)?.body.prefetch_tail(),
+            _ => None,
+        }
+    }
+
+    /// The same for one that is in a section.
+    #[inline]
+    pub fn prefetch_section(&self, number: PrepareNumber, step: u8) {
+        match (step, self.section_from(number).and_then(|it| self.sections.get(it))) {
+            (0, Some(section)) => prefetch_whole(section),
+            (1, Some(section)) => section.prefetch_contents(),
+            _ => {}
+        }
     }
 
     /// If the first of these commits is of a section's row: that section, and all up to the first that is not of its rows.

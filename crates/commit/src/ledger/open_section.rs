@@ -3,7 +3,7 @@
 //! Its rows have consecutive numbers and stamps. Each means just what a record of its own would.
 
 use meridian_model::section::Section;
-use meridian_model::{GroupId, fetch_all};
+use meridian_model::{GroupId, fetch_all, prefetch_all, prefetch_whole};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
@@ -138,6 +138,13 @@ impl OpenSection {
     pub fn fetch_contents(&self) {
         fetch_all(&self.states);
         fetch_all(self.rows.bytes());
+    }
+
+    /// The same as a hint, if it is small.
+    #[inline]
+    pub fn prefetch_contents(&self) {
+        self.states.first().into_iter().for_each(prefetch_whole);
+        prefetch_all(&self.rows.bytes()[..self.rows.bytes().len().min(256)]);
     }
 
     /// The row as it would be had it come by itself.

@@ -125,6 +125,14 @@ impl ParticipantVotes {
         self.ranges.get(&owner).inspect(|&range| prefetch_whole(range));
     }
 
+    /// Before an entry of so many bytes. A small section takes about 64.
+    #[inline]
+    pub(super) fn fetch_ranges(&self, bytes: usize) {
+        if bytes >= 32 * self.ranges.len() {
+            meridian_model::fetch_each(self.ranges.values());
+        }
+    }
+
     /// Only for a rider before its vote has been given, or for an attempt that has been aborted.
     pub fn revise(&mut self, attempt: AttemptId, memory: VoteState) {
         if let Some(kept) = self.find(attempt) {

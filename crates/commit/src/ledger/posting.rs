@@ -316,14 +316,18 @@ impl<B: Book> Ledger<B> {
         &mut self,
         commits: &[(PrepareNumber, Timestamp)],
     ) -> Result<(), Flaw> {
-        if commits.len() > 1 {
-            self.state.prepared.fetch_sections(commits);
+        if IS_LOGGED {
+            self.state.agreement.fetch_sums(commits.len());
         }
+        let mut unfetched = if commits.len() > 1 { commits.len() } else { 0 };
         // The sections that were last found intact, and how many commits have had their wallets fetched.
         let (mut checked, mut done, mut fetched) = ([PrepareNumber::MAX; CHECKED_MAX], 0, 0);
         while done < commits.len() {
             if done == fetched {
-                fetched = commits.len().min(done + COMMITS_AT_ONCE);
+                if commits.len() - unfetched <= done {
+                    unfetched = self.state.prepared.fetch_sections(&commits[done..]);
+                }
+                fetched = (commits.len() - unfetched).min(done + COMMITS_AT_ONCE);
                 self.fetch_wallets(&commits[done..fetched]);
             }
             let next = &commits[done..fetched];
@@ -417,7 +421,7 @@ impl<B: Book> Ledger<B> {
         let (all, mut singles) = (commits, 0u128);
         while let [(number, _), rest @ ..] = commits {
             let Some((at, run)) = open.run_at_start_of(commits) else {
-                open.prefetch(*number);
+                open.prefetch_single(*number, 0);
                 singles |= 1 << (all.len() - commits.len());
                 commits = rest;
                 continue;
@@ -432,7 +436,7 @@ impl<B: Book> Ledger<B> {
         }
         while singles != 0 {
             let single = open.get(all[singles.trailing_zeros() as usize].0);
-            single.inspect(|it| it.body.prefetch_tail());
+            single.and_then(|it| it.body.prefetch_tail());
             let unposted = single.filter(|it| it.committed.is_none());
             unposted.inspect(|it| it.body.for_each_posting(|it| add(it.slot)));
             singles &= singles - 1;

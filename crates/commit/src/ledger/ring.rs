@@ -194,11 +194,11 @@ impl<T> Ring<T> {
         self.stragglers.get_mut(&number)
     }
 
+    /// Returns whether the item is there, and no straggler.
     #[inline(always)]
-    pub fn prefetch(&self, number: u64) {
-        if self.has_place(number) {
-            self.position(number).inspect(|&it| prefetch_whole(&self.items[it]));
-        }
+    pub fn prefetch(&self, number: u64) -> bool {
+        let position = self.has_place(number).then(|| self.position(number)).flatten();
+        position.inspect(|&it| prefetch_whole(&self.items[it])).is_some()
     }
 
     /// The item must be there.

@@ -13,7 +13,7 @@ mod quarantine;
 mod room;
 mod set;
 
-use meridian_commit::leader::{Leader, Leadership, Restart, vote_for_leader};
+use meridian_commit::leader::{FEW_ROWS, Leader, Leadership, Restart, vote_for_leader};
 use meridian_commit::ledger::{Draft, Ledger};
 use meridian_model::limits::BULK_WALLETS;
 use meridian_model::{Endpoint, GroupId, NodeId, WalletId, WriteOffOrder};
@@ -190,7 +190,24 @@ impl<B: Book> Group<B> {
         let book = &self.ledger.book;
         let wallet = |wallet| self.prefetch_wallet(wallet, step);
         match message {
+            LedgerMessage::Votes(batch) if let Some(leadership) = &self.leadership => {
+                leadership.prefetch_votes(&self.ledger, batch, step)
+            }
+            LedgerMessage::Commits(batch) if let Some(leadership) = &self.leadership => {
+                leadership.prefetch_commits(&self.ledger, &batch.rows, step)
+            }
             _ if step > 1 => {}
+            LedgerMessage::Credits(Batch { head, rows }) if rows.len() <= FEW_ROWS => {
+                rows.iter().for_each(|it| wallet(it.leg.wallet));
+                if step == 0 {
+                    self.ledger.state.participant_votes.prefetch(head.prepares.owner);
+                }
+            }
+            LedgerMessage::Ask { query: Query::Slice(slice), .. }
+                if slice.wallets.len() <= FEW_ROWS =>
+            {
+                slice.wallets.iter().copied().for_each(wallet)
+            }
             LedgerMessage::Prepares(Batch { head, rows }) => {
                 let (legs, mut last) = (rows.iter().flat_map(|row| &row.legs), None);
                 legs.map(|leg| leg.wallet)

@@ -108,6 +108,11 @@ impl Attempts {
     }
 
     #[inline]
+    pub fn prefetch(&self, serial: Serial) {
+        self.own.prefetch(serial.sequence);
+    }
+
+    #[inline]
     pub fn get(&self, serial: Serial) -> Option<&Attempt> {
         if self.is_own(serial) {
             self.own.get(serial.sequence)

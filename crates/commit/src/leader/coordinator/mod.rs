@@ -13,7 +13,7 @@ mod wallet_check;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::{Endpoint, Identity};
+use meridian_model::{Endpoint, Identity, prefetch_whole};
 use meridian_protocol::ports::{Book, Serial};
 use meridian_protocol::wire::{LedgerMessage, Stamped};
 use meridian_protocol::{Turn, timing};
@@ -23,7 +23,7 @@ use super::escrow::RetryAges;
 use super::outbox::Outbox;
 use super::tables::Spares;
 use super::{Leader, Leadership, LookupError, RareAfterCommit};
-use crate::ledger::{Ledger, Posting};
+use crate::ledger::{Ledger, Posting, PrepareNumber};
 use attempt::{Attempts, Prepares};
 use intake::Intake;
 pub(super) use pending::PendingTransfer;
@@ -91,6 +91,20 @@ impl Coordinator {
             .chain(self.sections.fronts())
             .chain(self.short_rows.fronts())
             .chain(self.transfers.fronts())
+    }
+
+    /// For an attempt that is kept singly. From the second step on, it returns the attempt's Prepare.
+    #[inline]
+    pub fn prefetch_attempt(&self, serial: Serial, step: u8) -> Option<PrepareNumber> {
+        if step == 0 {
+            self.attempts.prefetch(serial);
+            return None;
+        }
+        let attempt = self.attempts.get(serial)?;
+        if step == 2 {
+            self.transfers.get(attempt.transfer).inspect(|&it| prefetch_whole(it));
+        }
+        Some(attempt.prepare)
     }
 
     #[inline]

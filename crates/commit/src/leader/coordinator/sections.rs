@@ -26,6 +26,7 @@ use rand::Rng;
 use super::attempt::{Attempt, Participant, Participants};
 use super::pending::{PendingTransfer, ToKey, TransferKey};
 use super::{Coordinator, Leader};
+use crate::leader::FEW_ROWS;
 use crate::leader::escrow::{Claimed, Place};
 use crate::ledger::{PrepareNumber, SectionHead, postings_of};
 use crate::parity::xor_of_head;
@@ -238,20 +239,22 @@ impl OwnSection {
     /// Counts the first of these votes for as long as they are for rows that are here. Returns how many those were.
     #[inline(always)]
     fn count(&mut self, from: GroupId, votes: &[Stamped]) -> usize {
-        let Lists { states, shares, parties, .. } = &self.lists;
+        let Lists { states, shares, .. } = &self.lists;
         let rows = votes.iter().map(|it| it.sequence.wrapping_sub(self.sequence) as usize);
-        prefetch_all(parties);
-        shares.first().inspect(|it| prefetch_whole(*it));
         fetch_each(rows.map_while(|row| Some(&states.get(row)?.timestamp)));
-        fetch_all(shares);
-        let party = self.lists.parties.iter().position(|it| it.group == from);
+        if votes.len() > FEW_ROWS {
+            fetch_all(shares);
+        }
         for (count, vote) in votes.iter().enumerate() {
             let row = vote.sequence.wrapping_sub(self.sequence) as usize;
             let Some(state) = self.lists.states.get_mut(row).filter(|it| it.is_here) else {
                 return count;
             };
             let mut shares = self.lists.shares[state.shares()].iter_mut();
-            if let Some(share) = shares.find(|it| Some(it.party.into()) == party && !it.has_voted) {
+            let is_awaited = |it: &&mut Share| {
+                !it.has_voted && self.lists.parties[usize::from(it.party)].group == from
+            };
+            if let Some(share) = shares.find(is_awaited) {
                 let party = &mut self.lists.parties[usize::from(share.party)];
                 let first = *party.position.get_or_insert(vote.position);
                 (share.has_voted, share.distance) =
@@ -300,6 +303,28 @@ impl OwnSections {
         let at = self.open.partition_point(|it| it.sequence <= sequence).checked_sub(1)?;
         let row = (sequence - self.open[at].sequence) as usize;
         self.open[at].lists.states.get(row)?.is_here.then_some((at, row))
+    }
+
+    /// See [`prefetching`](crate::leader::prefetching). Returns false if the first vote is surely for no section's row.
+    #[inline]
+    pub fn prefetch(&self, votes: &[Stamped], step: u8) -> bool {
+        let Some(first) = votes.first().map(|it| it.sequence) else { return true };
+        let Some(at) = self.open.partition_point(|it| it.sequence <= first).checked_sub(1) else {
+            return false;
+        };
+        let OwnSection { sequence, lists: Lists { states, shares, parties, .. }, .. } =
+            &self.open[at];
+        let state_of = |it: &Stamped| states.get(it.sequence.wrapping_sub(*sequence) as usize);
+        for state in votes.iter().take(FEW_ROWS).filter_map(state_of) {
+            let shares = || shares.get(state.shares()).unwrap_or_default();
+            match step {
+                0 => prefetch_whole(state),
+                1 => prefetch_all(shares()),
+                _ => (shares().iter().filter_map(|it| parties.get(usize::from(it.party))))
+                    .for_each(prefetch_whole),
+            }
+        }
+        first - sequence < states.len() as u64
     }
 
     /// Returns how many of the votes, from the first on, were for the rows of one section.

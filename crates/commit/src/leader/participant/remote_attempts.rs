@@ -134,6 +134,12 @@ impl RemoteAttempts {
         self.proposed.get(prepare)
     }
 
+    /// Returns whether it has this one.
+    #[inline]
+    pub fn prefetch(&self, prepare: PrepareNumber) -> bool {
+        self.proposed.prefetch(prepare)
+    }
+
     #[inline]
     pub fn at(&mut self, prepare: PrepareNumber) -> &mut RemoteAttempt {
         self.proposed.get_mut(prepare).expect("it stays until it is resolved")

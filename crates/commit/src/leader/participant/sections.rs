@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 
 use meridian_links::Sent;
 use meridian_model::section::{SECTION_ROWS_MAX, SectionBuilder};
-use meridian_model::{Endpoint, fetch_all, prefetch_whole};
-use meridian_protocol::ports::{Book, Serial};
+use meridian_model::{Endpoint, fetch_all, fetch_each, prefetch_whole};
+use meridian_protocol::ports::{Book, Serial, Slot};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
     AttemptId, Batch, Credit, CreditHead, LedgerMessage, Stamped, StampedHead,
@@ -97,6 +97,8 @@ impl RemoteSection {
 #[derive(Default)]
 pub struct RemoteSections {
     open: VecDeque<RemoteSection>,
+    /// The first number of each, side by side. A search among the sections themselves would miss the cache at each step.
+    firsts: VecDeque<PrepareNumber>,
     len: usize,
     spares: Vec<(Vec<RemoteRow>, Vec<Claimed>)>,
     /// Empty between uses.
@@ -113,7 +115,7 @@ impl RemoteSections {
 
     #[inline]
     fn before(&self, number: PrepareNumber) -> Option<usize> {
-        self.open.partition_point(|it| it.first <= number).checked_sub(1)
+        self.firsts.partition_point(|&it| it <= number).checked_sub(1)
     }
 
     pub fn coordinators(&self) -> impl Iterator<Item = Endpoint> {
@@ -123,8 +125,30 @@ impl RemoteSections {
     #[inline]
     pub fn tidy(&mut self) {
         while let Some(over) = self.open.pop_front_if(|it| it.is_over()) {
+            self.firsts.pop_front();
             let lists = (over.states, over.claims);
             self.spares.extend((self.spares.len() < SPARES_MAX).then_some(lists));
+        }
+    }
+}
+
+impl super::Participant {
+    /// See [`prefetching`](crate::leader::prefetching). The last step shows the slots that these commits will post to.
+    #[inline]
+    pub fn prefetch_rows(&self, commits: &[Stamped], step: u8, each: impl FnMut(Slot)) {
+        let at = commits.first().and_then(|it| self.sections.before(it.position));
+        let Some(section) = at.and_then(|it| self.sections.open.get(it)) else { return };
+        match step {
+            0 => prefetch_whole(section),
+            1 => {
+                section.states.first().into_iter().for_each(prefetch_whole);
+                section.claims.first().into_iter().for_each(prefetch_whole);
+            }
+            _ => {
+                let row = |it: &Stamped| it.position.wrapping_sub(section.first) as usize;
+                let states = commits.iter().filter_map(|it| section.states.get(row(it)));
+                states.flat_map(|it| it.claims(&section.claims)).map(|it| it.slot).for_each(each)
+            }
         }
     }
 }
@@ -246,6 +270,7 @@ impl<B: Book> Leader<'_, B> {
         let first = self.leadership.log_section(head, Some(watermark), &rows);
         let sections = &mut self.leadership.participant.sections;
         sections.len += left;
+        sections.firsts.push_back(first);
         let (coordinator, is_prepared, asked) = (Some(from), false, None);
         sections.open.push_back(RemoteSection {
             first,
@@ -264,7 +289,11 @@ impl<B: Book> Leader<'_, B> {
     /// Votes for those that the ledger has just applied, and posts their rows that have committed already.
     pub(crate) fn follow_up_remote_sections(&mut self) {
         let end = self.ledger.state.prepared.next_number();
-        let mut at = self.leadership.participant.sections.open.partition_point(|it| it.is_prepared);
+        let RemoteSections { open, firsts, .. } = &self.leadership.participant.sections;
+        let mut at = firsts.partition_point(|&it| it < self.leadership.next_applied);
+        let applied = || open.range(at..firsts.partition_point(|&it| it < end).max(at));
+        fetch_each(applied().flat_map(|it| [&it.first, &it.parity]));
+        fetch_each(applied().filter_map(|it| it.states.first()));
         while let Some(section) =
             self.leadership.participant.sections.open.get_mut(at).filter(|it| it.first < end)
         {
@@ -384,8 +413,12 @@ impl<B: Book> Leader<'_, B> {
 
     /// Unpacks the rows whose results are overdue, so that they are asked after.
     pub(super) fn sweep_remote_sections(&mut self) {
-        let (sections, lane) = (&mut self.leadership.participant.sections.open, &mut self.lane);
+        let RemoteSections { open: sections, firsts, .. } =
+            &mut self.leadership.participant.sections;
+        let lane = &mut self.lane;
         sections.retain(|it| !it.is_over());
+        firsts.clear();
+        firsts.extend(sections.iter().map(|it| it.first));
         let mut late = vec![];
         for (at, section) in sections.iter().enumerate().filter(|it| it.1.is_prepared) {
             let is_old = section

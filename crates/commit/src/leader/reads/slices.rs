@@ -67,6 +67,8 @@ impl OpenSlice {
 pub struct Slices {
     /// In the order of their rounds.
     unconfirmed: VecDeque<OpenSlice>,
+    /// Their fronts' rounds, side by side for a quick search.
+    rounds: VecDeque<Option<FrontRound>>,
     unconfirmed_wallets: usize,
     /// Those that may be answered, and have wallets that are blocked.
     confirmed: Vec<OpenSlice>,
@@ -150,6 +152,7 @@ impl<B: Book> Leader<'_, B> {
                 reads.unconfirmed.ask_majority(confirmation);
                 reads.slices.unconfirmed_wallets += slice.len();
                 reads.slices.unconfirmed.push_back(slice);
+                reads.slices.rounds.push_back(confirmation.front_round);
             }
             _ => self.send_slice(slice),
         }
@@ -335,18 +338,19 @@ impl<B: Book> Leader<'_, B> {
         let is_confirmed = |it: &mut OpenSlice| it.confirmation.is_none_or(|it| it.round <= round);
         while let Some(slice) = self.leadership.reads.slices.unconfirmed.pop_front_if(is_confirmed)
         {
+            self.leadership.reads.slices.rounds.pop_front();
             self.confirm_slice(slice);
         }
     }
 
     pub(super) fn send_slices_of(&mut self, round: FrontRound) {
-        let mut at = 0;
-        while let Some(slice) = self.leadership.reads.slices.unconfirmed.get(at) {
-            if slice.confirmation.is_none_or(|it| it.front_round != Some(round)) {
-                at += 1;
-            } else if let Some(slice) = self.leadership.reads.slices.unconfirmed.remove(at) {
-                self.confirm_slice(slice);
-            }
+        while let Some(at) =
+            self.leadership.reads.slices.rounds.iter().rposition(|&it| it == Some(round))
+        {
+            let slices = &mut self.leadership.reads.slices;
+            slices.rounds.remove(at);
+            let slice = slices.unconfirmed.remove(at).expect("each has its round");
+            self.confirm_slice(slice);
         }
     }
 
