@@ -61,8 +61,9 @@ struct Lot {
 }
 
 impl Question {
-    /// Whether it is put to the leader until it is answered. Across regions, a row that went on singly would first
-    /// wait for a nearby replica. A hasty row needs that leader only for its clock, so it goes back for a witness.
+    /// Whether it is put to the leader until it is answered. A row that goes on singly begins again at a nearby replica.
+    /// In one region that is a follower, which answers sooner than a new leader can. Across regions it is the very
+    /// replica that has been silent. A hasty row needs that leader only for its clock, so it goes back for a witness.
     fn is_repeated(&self, lane: &Context) -> bool {
         lane.turn.config.topology.regions > 1 && self.hasty_until.is_none()
     }
