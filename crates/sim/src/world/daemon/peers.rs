@@ -22,6 +22,8 @@ pub const ROUND_TRIPS_TO_SECURE: i64 = 2;
 /// A call that was lost is made again after this, as TCP would.
 const CALL_AGAIN: Span = Span::from_secs(1);
 const BACKOFF: Span = Span::from_millis(250);
+/// What lay in a stalled link comes all at once, and a node takes at least so many of those packets with each read.
+const PACKETS_PER_READ: usize = 8;
 
 #[derive(Clone)]
 pub struct Frame {
@@ -75,7 +77,7 @@ pub struct Peers {
     beat: Span,
     links: BTreeMap<NodeId, Link>,
     to_write: BTreeSet<NodeId>,
-    arrived: Vec<(NodeId, Packet)>,
+    arrived: Vec<(NodeId, Timestamp, Packet)>,
 }
 
 impl Peers {
@@ -166,7 +168,8 @@ impl World {
 
     pub(super) fn take_packet(&mut self, from: NodeId, to: NodeId, packet: Packet) {
         if self.is_up(to) && !self.are_strangers(from, to) {
-            self.daemon(to).peers.arrived.push((from, packet));
+            let now = self.now;
+            self.daemon(to).peers.arrived.push((from, now, packet));
             self.wake(Thread::Peers(to));
         } else if !matches!(packet, Packet::Reset) {
             self.send_packet((to, from), Packet::Reset, Span::ZERO);
@@ -179,8 +182,14 @@ impl World {
             Packet::Call => costs.handshake,
             _ => costs.packet + for_bytes(costs.kib_sent, packet.bytes()),
         };
-        for (peer, packet) in std::mem::take(&mut self.daemon(node).peers.arrived) {
-            took += cost_of(&packet);
+        let mut together = BTreeMap::<_, usize>::new();
+        for (peer, at, packet) in std::mem::take(&mut self.daemon(node).peers.arrived) {
+            let count = together.entry((peer, at)).or_default();
+            let shares_a_read = *count > PACKETS_PER_READ
+                && !count.is_multiple_of(PACKETS_PER_READ)
+                && matches!(packet, Packet::Frames { .. });
+            *count += 1;
+            took += cost_of(&packet) - if shares_a_read { costs.packet } else { Span::ZERO };
             self.read_packet(node, peer, packet, took);
         }
         let (now, gap) = (self.now, self.period(node).link_gap(self.beat(node)));
