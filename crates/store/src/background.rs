@@ -155,7 +155,7 @@ impl Background {
             short_merges: start("store-merge", 2, 10)?,
             long_merges: start("store-merge", 1, 10)?,
             // New transfers are slow until it is done.
-            unions: start("store-union", 2, 3)?,
+            unions: start("store-union", 3, 3)?,
             reads: start("store-read", 8, 0)?,
             uploads: start("store-upload", 0, 0)?,
             fetches: start("store-fetch", 0, 0)?,

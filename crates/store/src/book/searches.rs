@@ -1,9 +1,10 @@
 //! Searches for the decisions of identities that the sieves have let through.
 //!
 //! In an old ledger that is a good share of all new transfers, so the lanes only queue them. One thread
-//! at a time takes all that are queued, starts every read, and then waits for each: the device has
+//! at a time takes those that are queued, starts many reads, and starts another as each ends: the device has
 //! them side by side, and the slower it is the more it gets. A lane is handed the answer, and reads nothing.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
@@ -17,9 +18,9 @@ use crate::cache::Patience::{CacheOnly, Wait};
 use crate::runs::{Debt, Finding, Probe, RunArchive, Sifter};
 
 /// A batch goes by the editions and sieves of its start.
-const BATCH_MAX: usize = 128;
+const BATCH_MAX: usize = 512;
 /// More would gain little, and the log's syncs and the making of unions would queue behind them.
-const READS_AT_ONCE: usize = 48;
+const READS_AT_ONCE: usize = 64;
 
 struct Search {
     shelf: Arc<Shelf>,
@@ -76,26 +77,36 @@ impl Worker {
             batch.sort_by_key(|search| search.shelf.group);
             let by_book = batch.chunk_by(|a, b| Arc::ptr_eq(&a.shelf, &b.shelf));
             let books: Vec<_> = by_book.map(|it| (it, it[0].shelf.edition().archive)).collect();
-            let (mut waiting, mut under_way) = (Vec::new(), 0);
+            let mut all = Vec::with_capacity(batch.len());
             for (searches, archive) in &books {
                 let (mut sifter, mut debt) = (Sifter::default(), Debt::default());
                 for search in *searches {
-                    let Some(mut probes) = archive.probes(search.identity, &mut sifter) else {
+                    let Some(probes) = archive.probes(search.identity, &mut sifter) else {
                         search.go_through(archive);
                         continue;
                     };
                     self.0.counters.filter_reads.add(probes.len() as u64);
                     debt.add_reads(&probes);
-                    // A line that is not cached is on its way from now on.
-                    probes.retain(|probe| !matches!(probe.may_hold(CacheOnly), Ok(false)));
-                    under_way += probes.len();
-                    waiting.push((search, archive, probes));
-                    if under_way >= READS_AT_ONCE {
-                        under_way = 0;
-                        waiting.drain(..).for_each(|it| it.0.await_probes(it.1, &it.2));
-                    }
+                    all.push((search, archive, probes));
                 }
                 searches[0].shelf.note_debt(debt, archive);
+            }
+            let (mut waiting, mut under_way) = (VecDeque::new(), 0);
+            for (search, archive, mut probes) in all {
+                // A line that is not cached is on its way from now on.
+                probes.retain(|probe| !matches!(probe.may_hold(CacheOnly), Ok(false)));
+                if probes.is_empty() {
+                    search.end(archive, Ok(None));
+                    continue;
+                }
+                under_way += probes.len();
+                waiting.push_back((search, archive, probes));
+                while under_way >= READS_AT_ONCE
+                    && let Some((search, archive, probes)) = waiting.pop_front()
+                {
+                    under_way -= probes.len();
+                    search.await_probes(archive, &probes);
+                }
             }
             waiting.into_iter().for_each(|it| it.0.await_probes(it.1, &it.2));
         }

@@ -114,8 +114,8 @@ pub struct Shelf {
     /// The levels at which a merge or a departure is under way.
     merging: Mutex<Vec<u8>>,
     pub(super) archiving: Archiving,
-    /// None while a screen or a union is being made.
-    pub(super) debt: Mutex<Option<Debt>>,
+    /// With whether a screen or a union is being made.
+    pub(super) debt: Mutex<(Debt, bool)>,
     /// Of the search that the lane last took up.
     pub finding: Mutex<Option<Box<Finding>>>,
     /// For the pages of audits that have been paged in.
@@ -138,7 +138,7 @@ impl Shelf {
             frozen_at: Mutex::new(services.host.now()),
             merging: Mutex::default(),
             archiving: Archiving::default(),
-            debt: Mutex::new(Some(Debt::default())),
+            debt: Mutex::default(),
             finding: Mutex::default(),
             sums: Mutex::default(),
             damage: OnceLock::new(),

@@ -95,15 +95,25 @@ impl Window<'_> {
         line.map(set).is_some()
     }
 
-    /// Returns how many it has taken.
-    pub fn add_from(&mut self, hashes: &mut Cursor<2>, source: Source) -> io::Result<u64> {
-        let mut count = 0;
+    /// Returns how many it has taken. `also` is given them too, some at a time.
+    pub fn add_from(
+        &mut self,
+        hashes: &mut Cursor<2>,
+        source: Source,
+        mut also: impl FnMut(&mut [u64]),
+    ) -> io::Result<u64> {
+        let (mut count, mut taken) = (0, vec![]);
         loop {
-            let leaf = hashes.rest_of_leaf([0]);
-            match leaf.map_or(0, |leaf| leaf.take_while(|&[hash]| self.add(hash)).count()) {
-                0 => return Ok(count),
-                taken => hashes.skip(taken, source).map(|()| count += taken as u64)?,
+            taken.clear();
+            if let Some(leaf) = hashes.rest_of_leaf([0]) {
+                taken.extend(leaf.map(|[hash]| hash).take_while(|&hash| self.add(hash)));
             }
+            if taken.is_empty() {
+                return Ok(count);
+            }
+            also(&mut taken);
+            hashes.skip(taken.len(), source)?;
+            count += taken.len() as u64;
         }
     }
 }

@@ -45,9 +45,7 @@ impl Debt {
     /// A search of many runs means that the book has only just come to lead, and the device cannot keep up with that.
     pub fn add_reads(&mut self, probes: &[Probe]) {
         let runs = probes.iter().filter(|probe| !probe.is_of_union).count() as u64;
-        self.reads += probes.len() as u64 - runs
-            + 16 * runs
-            + 256 * runs.saturating_sub(LANE_PROBES_MAX as u64);
+        self.reads += probes.len() as u64 - runs + 16 * runs + 256 * runs.saturating_sub(2);
     }
 }
 

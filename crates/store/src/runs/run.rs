@@ -158,6 +158,12 @@ impl Run {
         Ok(cursor)
     }
 
+    /// The same for its identities, through the page cache. They are written through it too.
+    pub fn hashes(&self) -> io::Result<Cursor<2>> {
+        let mut cursor = self.cursor(IDENTITIES);
+        cursor.seek(self.source(), &[0; _]).map(|()| cursor)
+    }
+
     pub fn restore(&self, wallets: &mut Wallets) -> io::Result<()> {
         let mut openings = self.scan(OPENINGS)?;
         while let Some(([first], encoded)) = openings.row() {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::RunArchive;
 use super::filter::LINE_WORDS;
-use super::run::{IDENTITIES, Run};
+use super::run::Run;
 use super::sieve::{Shape, Sieve};
 use super::sieves::Share;
 use crate::memory::FETCHED_AT_ONCE;
@@ -36,6 +36,11 @@ pub fn screened(hash: u64) -> u64 {
     hash | 1
 }
 
+fn add(sieve: &Sieve, hashes: &mut [u64]) {
+    hashes.iter_mut().for_each(|hash| *hash = screened(*hash));
+    hashes.chunks(FETCHED_AT_ONCE).for_each(|hashes| sieve.add(hashes));
+}
+
 /// Of those that fit, the one that errs least.
 fn best_shape(bytes: u64, decisions: u64) -> Shape {
     let shape = |width| Shape { lines: bytes / (8 * width as u64), width };
@@ -59,8 +64,11 @@ impl RunArchive {
     }
 
     /// Brings the screen up to these runs, or makes a new one. One thread at a time may do that for a book.
-    /// None if it must be tried again.
-    pub fn make_screen(&self) -> io::Result<Option<Screen>> {
+    /// None if it must be tried again. `fill` may give a new one all their hashes, and returns whether it has.
+    pub fn make_screen(
+        &self,
+        fill: impl FnOnce(&mut dyn FnMut(&mut [u64])) -> io::Result<bool>,
+    ) -> io::Result<Option<Screen>> {
         let (sieves, decisions) = (&self.folder.sieves, self.decisions());
         let room = sieves.room_for_screen(self.group, decisions);
         let wanted = best_shape(room.min(decisions * BYTES_PER_DECISION), decisions);
@@ -78,7 +86,9 @@ impl RunArchive {
             }
         } else {
             let sieve = Sieve::empty(wanted);
-            self.add_identities(&self.runs, &sieve)?;
+            if !fill(&mut |hashes| add(&sieve, hashes))? {
+                self.add_identities(&self.runs, &sieve)?;
+            }
             sieves.replace(&share, sieve);
             self.folder.counters.screens.add(1);
         }
@@ -88,13 +98,12 @@ impl RunArchive {
     fn add_identities(&self, runs: &[Arc<Run>], sieve: &Sieve) -> io::Result<()> {
         let mut hashes = Vec::new();
         for run in runs.iter().filter(|run| run.has_identities() && sieve.shape.width > 0) {
-            let mut identities = run.cursor(IDENTITIES);
-            identities.seek(run.source(), &[0; _])?;
+            let mut identities = run.hashes()?;
             while identities.numbers().is_some() {
                 if let Some(leaf) = identities.rest_of_leaf([0]) {
-                    hashes.extend(leaf.map(|[hash]| screened(hash)));
+                    hashes.extend(leaf.map(|[hash]| hash));
                 }
-                hashes.chunks(FETCHED_AT_ONCE).for_each(|hashes| sieve.add(hashes));
+                add(sieve, &mut hashes);
                 hashes.clear();
                 identities.pass_leaf(run.source())?;
                 self.folder.closing.check()?;

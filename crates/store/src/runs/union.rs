@@ -10,7 +10,6 @@ use std::sync::Arc;
 use super::RunArchive;
 use super::file::RunFile;
 use super::filter::{self, Filter, Origin};
-use super::run::IDENTITIES;
 
 pub struct Union {
     /// It has the identities of so many decisions of the book: those in its oldest runs. It leaves out
@@ -23,14 +22,13 @@ pub struct Union {
 }
 
 impl RunArchive {
-    /// Makes the union of these runs, and hands it to `publish`. Only then do their sieves go,
-    /// so that no new transfer meanwhile needs more reads than before.
-    pub fn unite(&self, publish: impl FnOnce(Arc<Union>)) -> io::Result<()> {
+    /// Makes the union of these runs. `also` is given all its hashes, so that one pass can make a screen too.
+    pub fn make_union(&self, mut also: impl FnMut(&mut [u64])) -> io::Result<Arc<Union>> {
         let (mut file, decisions) = (self.folder.create_union(self.group)?, self.decisions());
         let (mut inputs, mut identities) = (Vec::new(), 0);
         for run in self.runs.iter().filter(|run| run.has_identities()) {
             identities += run.summary.decisions;
-            inputs.push((run.scan(IDENTITIES)?, run.source()));
+            inputs.push((run.hashes()?, run.source()));
         }
         // A filter with no line could not be asked.
         let (padding, identities) = (u64::from(identities == 0), identities.max(1));
@@ -38,13 +36,21 @@ impl RunArchive {
         let offset = filter::write(&mut file, identities, origin.bound_salt(), |window| {
             let mut inputs = inputs.iter_mut();
             inputs.try_fold(padding, |sum, (hashes, source)| {
-                Ok(sum + window.add_from(hashes, *source)?)
+                Ok(sum + window.add_from(hashes, *source, &mut also)?)
             })
         })?;
         let (file, bare_stubs) = (file.finish_unsynced()?, self.bare_stubs().count());
         let filter = Filter::locate(&file, offset, identities, origin)?;
-        publish(Arc::new(Union { decisions, bare_stubs, filter, file }));
+        Ok(Arc::new(Union { decisions, bare_stubs, filter, file }))
+    }
+
+    /// Only once their union is in use, so that no new transfer meanwhile needs more reads than before.
+    pub fn evict_sieves(&self) {
         self.folder.sieves.evict(self.runs.iter().map(|run| &*run.share));
-        Ok(())
+    }
+
+    /// How many of the runs' filters a new identity needs on average, if there is no screen and no union.
+    pub fn reads_per_check(&self) -> f64 {
+        self.runs.iter().map(|run| run.share.sieve().shape.error(run.summary.decisions)).sum()
     }
 }

@@ -216,7 +216,7 @@ impl RunWriter {
         let (written, mut hashes) =
             (written.source(Patience::ReadAhead), Cursor::new(self.summary.roots[IDENTITIES.0]));
         hashes.seek(written, &[0, 0]).writing(self.out.file.path())?;
-        self.finish_with(|window| window.add_from(&mut hashes, written))
+        self.finish_with(|window| window.add_from(&mut hashes, written, |_| ()))
     }
 
     fn finish_with(

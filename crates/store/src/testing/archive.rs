@@ -111,10 +111,12 @@ fn with_bare_stub() -> (Book, Store, tempfile::TempDir) {
 #[test]
 fn a_bare_stub_gets_its_identities_back_and_no_union_hides_them() {
     let (book, store, _folder) = with_bare_stub();
-    let publish = |union| book.shelf().amend(|it| it.archive.union = Some(union)).unwrap();
-    book.shelf().edition().archive.unite(publish).unwrap();
-    let screen = book.shelf().edition().archive.make_screen().unwrap();
-    book.shelf().amend(|it| it.archive.screen = screen).unwrap();
+    let archive = book.shelf().edition().archive;
+    let (screen, union) = (archive.make_screen(|_| Ok(false)), archive.make_union(|_| ()));
+    let filters = (screen.unwrap(), Some(union.unwrap()));
+    book.shelf().amend(|it| (it.archive.screen, it.archive.union) = filters).unwrap();
+    archive.evict_sieves();
+    drop(archive);
     for new_id in [Err(Unreadable), Ok(None)] {
         book.saved();
         store.chores().services.runs.bucket.forget_chunks();
