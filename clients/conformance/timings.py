@@ -1,4 +1,4 @@
-"""Times each call through each client and the commands, and prints the medians as a table."""
+"""Times each call through each client, HTTP and the commands, and prints a table of medians."""
 
 import itertools
 import statistics
@@ -8,12 +8,15 @@ from pathlib import Path
 
 from commands import Commands
 from harness import CLIENTS, Driver, local_cluster
+from json_calls import JsonCalls
 
 ROWS = 100_000
 FAILURES = {"conflict", "invalid", "denied", "refused", "unknown"}
 
+Caller = Driver | JsonCalls | Commands
 
-def median_ms(driver: Driver | Commands, command: Callable[[], str], repeats: int) -> float:
+
+def median_ms(driver: Caller, command: Callable[[], str], repeats: int) -> float:
     """The first run only warms the client up."""
     times = []
     for _ in range(repeats + 1):
@@ -95,8 +98,8 @@ def main() -> None:
         ("find 100,000 operations", lambda: f"find {keys[-1]}", 3),
     ]
     with tempfile.TemporaryDirectory() as folder, local_cluster(Path(folder)) as cluster:
-        drivers: list[Driver | Commands] = [cluster.driver(name) for name in CLIENTS]
-        drivers.append(Commands(cluster, Path(folder)))
+        drivers: list[Caller] = [cluster.driver(name) for name in CLIENTS]
+        drivers += [JsonCalls(cluster, Path(folder)), Commands(cluster, Path(folder))]
         drivers[0].ask(f"open 1 {ROWS} {10**9}")
         drivers[0].ask(f"many {next(ids)} {ROWS} 1")
         [filled] = drivers[0].ask("now")
