@@ -1,13 +1,17 @@
 //! Finding operations by key. Each group indexes the keys of the outcomes that it owns, so a search asks them all.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Span, Timestamp};
 
 use crate::feed::{Event, Kind};
-use crate::{Page, Position, ReadAt, Rows, Scan};
+use crate::{GroupId, Page, Position, ReadAt, Rows, Scan};
 
 /// The most rows of one answer, as [`Event::rows`] counts them. Its last event may pass that.
 pub const FOUND_ROWS_MAX: u32 = 256;
+/// Even in a large cluster, one round finds all of a key that has fewer operations than this.
+const GROUP_ROWS_MIN: u32 = 8;
 
 /// What an index has of a key. Other keys may have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,29 +31,48 @@ pub fn snapshot_for(at: ReadAt, picked: Timestamp) -> Timestamp {
     if at == ReadAt::Strong { picked + Span::NANOSECOND } else { picked }
 }
 
-/// Merges one page from each group, in any order, into the first outcomes that have a key.
+/// Merges the groups' pages into the first outcomes that have a key.
+///
+/// Each row can cost a read of the disk, so a group is first asked only for its share of the answer. If a few groups
+/// have most of the rows, they are asked again for twice as many, until the answer is half full.
 pub struct Search<'a> {
     key: &'a str,
-    after: Position,
-    /// In the order of their positions, and none above `next`.
-    pub found: Vec<Event>,
-    /// If there may be more, they are above this.
-    pub next: Option<Position>,
+    /// The groups that may have more, and how far each has been read.
+    unfinished: BTreeMap<GroupId, Position>,
+    /// How many rows to ask each for.
+    limit: u32,
+    /// In the order of their positions, and no more than fit an answer.
+    found: Vec<Event>,
+    /// The last of those, once there have been too many.
+    full_at: Option<Position>,
 }
 
 impl<'a> Search<'a> {
-    pub fn new(key: &'a str, after: Option<Position>) -> Self {
+    pub fn new(key: &'a str, after: Option<Position>, groups: u32) -> Self {
         let after = after.unwrap_or(Position::end_of(Timestamp::ZERO));
-        Self { key, after, found: vec![], next: None }
+        let unfinished = (0..groups).map(|group| (group, after)).collect();
+        let limit = FOUND_ROWS_MAX.div_ceil(groups).max(GROUP_ROWS_MIN);
+        Self { key, unfinished, limit, found: vec![], full_at: None }
     }
 
-    /// What to ask every group for.
-    pub fn scan(&self) -> Scan {
-        Scan::Keyed { key: KeyHash::of(self.key), after: self.after }
+    /// Which groups to ask, for what, and for how many rows. It is empty once the answer is ready.
+    pub fn next_round(&mut self) -> Vec<(GroupId, Scan, u32)> {
+        let (key, limit) = (KeyHash::of(self.key), self.limit);
+        self.limit = FOUND_ROWS_MAX.min(2 * limit);
+        let rows: usize = self.found[..self.certain()].iter().map(Event::rows).sum();
+        let may_add = |after: Position| {
+            rows < FOUND_ROWS_MAX as usize / 2 && self.full_at.is_none_or(|full| after < full)
+        };
+        let groups = self.unfinished.iter().filter(|it| may_add(*it.1));
+        groups.map(|(&group, &after)| (group, Scan::Keyed { key, after }, limit)).collect()
     }
 
-    pub fn add(&mut self, page: Page) {
+    pub fn add(&mut self, group: GroupId, page: Page) {
         let Rows::Feed(rows) = page.rows else { panic!("a page of a key has other rows") };
+        match page.next {
+            Some(Scan::Keyed { after, .. }) => self.unfinished.insert(group, after),
+            _ => self.unfinished.remove(&group),
+        };
         let has_key = |event: &Event| match &event.kind {
             Kind::Decided { transfer, .. } => transfer.memo.keys().any(|key| key == self.key),
             _ => false,
@@ -63,13 +86,28 @@ impl<'a> Search<'a> {
             has_room
         });
         let kept = kept.count();
-        let full_at = (kept < self.found.len()).then(|| self.found[kept - 1].position);
-        let read_to = match page.next {
-            Some(Scan::Keyed { after, .. }) => Some(after),
-            _ => None,
-        };
-        self.next = [self.next, full_at, read_to].into_iter().flatten().min();
-        self.found.retain(|it| self.next.is_none_or(|next| it.position <= next));
+        if kept < self.found.len() {
+            let last = self.found[kept - 1].position;
+            self.full_at = Some(self.full_at.map_or(last, |it| it.min(last)));
+            self.found.truncate(kept);
+        }
+    }
+
+    /// The outcomes in order, and if there may be more, the position that they are above.
+    pub fn finish(mut self) -> (Vec<Event>, Option<Position>) {
+        self.found.truncate(self.certain());
+        let next = self.reached();
+        (self.found, next)
+    }
+
+    fn reached(&self) -> Option<Position> {
+        self.unfinished.values().copied().chain(self.full_at).min()
+    }
+
+    /// How many of those found can have no other before them.
+    fn certain(&self) -> usize {
+        let reached = self.reached();
+        self.found.partition_point(|it| reached.is_none_or(|reached| it.position <= reached))
     }
 }
 
@@ -86,24 +124,34 @@ fn pages_of_a_search_give_each_outcome_with_the_key_once_and_in_order() {
         let (outcome, currency) = (Outcome::confirmed(timestamp), Currency(*b"EUR"));
         Event::new(position, Kind::Decided { transfer, outcome, currency })
     };
-    // One group has most of them.
-    let group_of = |number| scatter(number) % 8 % 6 % 5;
-    for limit in [40, FOUND_ROWS_MAX as usize] {
-        let (mut found, mut after) = (vec![], Some(None));
+    // The rows are spread evenly, or one group has most of them, or all. Each has the most reads that are due.
+    let spreads: [(fn(u64) -> u64, usize); 3] =
+        [(|it| it % 9, 3_300), (|it| (it % 80).saturating_sub(71), 5_500), (|_| 4, 2_300)];
+    for (group_of, reads_max) in spreads {
+        let (mut found, mut after, mut reads) = (vec![], Some(None), 0);
         while let Some(start) = after {
-            let mut search = Search::new("k", start);
-            for group in 0..5 {
-                let own = (1..2_000).filter(|&it| group_of(it) == group).map(event);
-                let events = Vec::from_iter(own.filter(|it| Some(it.position) > start).take(limit));
-                let key = KeyHash::of("k");
-                let next = events.get(limit - 1).map(|it| Scan::Keyed { key, after: it.position });
-                let rows = Rows::Feed(GroupEvents { events, ..GroupEvents::default() });
-                search.add(Page { rows, next });
+            let mut search = Search::new("k", start, 9);
+            while let round = search.next_round()
+                && !round.is_empty()
+            {
+                for (group, scan, limit) in round {
+                    let Scan::Keyed { key, after } = scan else { panic!("{scan:?}") };
+                    let own = (1..2_000).filter(|&it| group_of(scatter(it)) == u64::from(group));
+                    let later = own.map(event).filter(|it| it.position > after);
+                    let events = Vec::from_iter(later.take(limit as usize));
+                    let last = events.get(limit as usize - 1);
+                    let next = last.map(|it| Scan::Keyed { key, after: it.position });
+                    reads += events.len();
+                    let rows = Rows::Feed(GroupEvents { events, ..GroupEvents::default() });
+                    search.add(group, Page { rows, next });
+                }
             }
-            assert!(search.found.len() <= FOUND_ROWS_MAX as usize);
-            after = search.next.map(Some);
-            found.append(&mut search.found);
+            let (mut page, next) = search.finish();
+            assert!(page.len() <= FOUND_ROWS_MAX as usize);
+            after = next.map(Some);
+            found.append(&mut page);
         }
         assert_eq!(found, Vec::from_iter((1..2_000).filter(|it| it % 7 != 3).map(event)));
+        assert!(reads <= reads_max, "{reads}");
     }
 }

@@ -198,6 +198,8 @@ impl Request {
             Self::Wallets { wallets, .. } | Self::Settled { wallets } => wallets.len() / 4,
             Self::Open { wallets, .. } => wallets.len() / 64,
             Self::OpenNamed { wallets, .. } => wallets.len() / 4,
+            // It has one row, for which it seeks in each run.
+            Self::Scan { scan: crate::Scan::Name { .. }, .. } => 2,
             // The page itself is read later, in the time that is set aside for bulk reads.
             Self::Scan { .. } => PAGE_WEIGHT - 1,
             Self::Now | Self::Lookup(_) | Self::Find(_) | Self::Line(..) => 0,

@@ -3,7 +3,7 @@
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{pb, status_of};
 use meridian_model::feed::{Event, Kind};
-use meridian_model::find::{FOUND_ROWS_MAX, Search, snapshot_for};
+use meridian_model::find::{Search, snapshot_for};
 use meridian_model::{Position, Sharding, check_key};
 use tonic::Status;
 
@@ -32,26 +32,31 @@ pub async fn find(
     };
     // A page goes on from its last row, since any other position could name what its caller may not see.
     loop {
-        let search = search(&snapshot, sharding, Search::new(&key, after)).await?;
-        let (found, positions): (Vec<_>, Vec<_>) = search.found.iter().filter_map(visible).unzip();
-        if search.next.is_none() || !found.is_empty() {
-            let next = search.next.and(positions.last().copied()).map(Into::into);
+        let (found, next) = search(&snapshot, Search::new(&key, after, sharding.groups)).await?;
+        let (found, positions): (Vec<_>, Vec<_>) = found.iter().filter_map(visible).unzip();
+        if next.is_none() || !found.is_empty() {
+            let next = next.and(positions.last().copied()).map(Into::into);
             return Ok(pb::FindReply { timestamp: snapshot.at.as_nanos(), found, next });
         }
-        after = search.next;
+        after = next;
     }
 }
 
-async fn search<'a>(
+async fn search(
     snapshot: &Snapshot,
-    sharding: Sharding,
-    mut search: Search<'a>,
-) -> Result<Search<'a>, Status> {
-    let scan = search.scan();
-    let pages = stream::iter(0..sharding.groups).map(|it| snapshot.page(it, scan, FOUND_ROWS_MAX));
-    let mut pages = pages.buffer_unordered(GROUPS_AT_ONCE);
-    while let Some(page) = pages.try_next().await? {
-        search.add(page);
+    mut search: Search<'_>,
+) -> Result<(Vec<Event>, Option<Position>), Status> {
+    let ask = |(group, scan, limit)| async move {
+        snapshot.page(group, scan, limit).await.map(|page| (group, page))
+    };
+    loop {
+        let round = search.next_round();
+        if round.is_empty() {
+            return Ok(search.finish());
+        }
+        let mut pages = stream::iter(round).map(ask).buffer_unordered(GROUPS_AT_ONCE);
+        while let Some((group, page)) = pages.try_next().await? {
+            search.add(group, page);
+        }
     }
-    Ok(search)
 }

@@ -15,7 +15,7 @@ use super::{Slot, TallyKey, TallyRange};
 /// Plus a slot. Then the number of a piece, and that piece of the name, a zero and the class, padded with zeros.
 const NAMED: u64 = 40 << 32;
 /// Then a key's hash, and the position of a decision that has the key.
-const KEYED: u64 = 41 << 32;
+pub(super) const KEYED: u64 = 41 << 32;
 
 const PIECE_BYTES: usize = 32;
 /// The most tallies of one wallet's name.

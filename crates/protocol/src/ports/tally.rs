@@ -192,11 +192,13 @@ pub fn kind_of_tally(key: &TallyKey) -> u64 {
 }
 
 /// For the kinds that a capture, void or refund reads: the words that name its original, or one wallet's part of a hold.
+/// For the index of keys, those that name the key.
 #[inline]
 pub fn subject_of_tally(key: &TallyKey) -> Option<&[u64]> {
     match kind_of_tally(key) << Slot::BITS {
         DRAWN => Some(&key[..4]),
         HOLD => Some(&key[..5]),
+        super::labels::KEYED => Some(&key[..2]),
         _ => None,
     }
 }
