@@ -88,7 +88,9 @@ def http() -> None:
                     stdout=subprocess.PIPE,
                     text=True,
                 )
-                for number, node in enumerate(ledger.json("status")["nodes"][:callers], 1)
+                for number, node in enumerate(
+                    json.loads(ledger.run("status", "--json"))["nodes"][:callers], 1
+                )
             ]
             said = "".join(it.communicate()[0] for it in senders)
         results = [[*map(float, it.split())] for it in re.findall("result (.*)", said)]
@@ -164,7 +166,7 @@ def close() -> None:
                 path = folder / f"legs.{form}"
                 took, said = timed(ledger, "export", "--to", path, *bounds)
                 rows = json.loads(said)["rows"]
-                assert duckdb.sql(f"select count(*), sum(change) from '{path}'").fetchone() == (
+                assert duckdb.sql(f"select count(*), sum(change) from '{path}'").fetchall()[0] == (
                     rows,
                     0,
                 )
