@@ -125,7 +125,8 @@ fn pages_of_a_search_give_each_outcome_with_the_key_once_and_in_order() {
         Event::new(position, Kind::Decided { transfer, outcome, currency })
     };
     // The rows are spread evenly, or one group has most of them, or all. Each has the most reads that are due.
-    let spreads: [(fn(u64) -> u64, usize); 3] =
+    type Spread = fn(u64) -> u64;
+    let spreads: [(Spread, usize); 3] =
         [(|it| it % 9, 3_300), (|it| (it % 80).saturating_sub(71), 5_500), (|_| 4, 2_300)];
     for (group_of, reads_max) in spreads {
         let (mut found, mut after, mut reads) = (vec![], Some(None), 0);

@@ -1,6 +1,6 @@
 //! What a memtable has added to each tally.
 //!
-//! A write only appends, since a follower is seldom asked. A leader asks about one hold or one original at a time,
+//! A write only appends, since a follower is seldom asked. A leader asks about one hold, original or key at a time,
 //! and finds its few rows by a hash. Only other reads put rows in order, and only those of the kind that they ask for.
 
 use std::cell::{Cell, RefCell};
@@ -185,6 +185,8 @@ impl TallyGuide {
 #[cfg(test)]
 mod tests {
     use meridian_engine::Tally;
+    use meridian_engine::labels::key_tally;
+    use meridian_model::find::KeyHash;
     use meridian_model::{Identity, Position, scatter};
     use meridian_time::Timestamp;
 
@@ -240,6 +242,17 @@ mod tests {
             }
         }
         assert!(tallies.sums().into_iter().eq(twin.iter()));
+    }
+
+    #[test]
+    fn a_search_for_a_rare_key_puts_no_rows_in_order() {
+        let (mut tallies, mut guide) = (Tallies::default(), TallyGuide::default());
+        let at = |nanos| Position::end_of(Timestamp::from_nanos(nanos));
+        let row = |nanos: i64| (key_tally(KeyHash(nanos as u64 % 1_000), at(nanos)), 1);
+        (1..4_000).for_each(|nanos| tallies.add(row(nanos).0, 1));
+        let range = TallyRange::keyed(KeyHash(7), at(7), at(3_006).timestamp);
+        assert_eq!(found(&mut guide, &tallies, &range, 9), Ok(vec![row(1_007), row(2_007)]));
+        assert!(guide.ordered.is_empty());
     }
 
     #[test]
