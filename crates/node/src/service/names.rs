@@ -17,7 +17,7 @@ use super::meters::Caller;
 use super::wallets::Snapshot;
 use crate::lane::Lanes;
 
-const REQUESTS_AT_ONCE: usize = 256;
+const REQUESTS_AT_ONCE: usize = 64;
 /// A name takes up to six rows.
 const NAMES_PAGE_ROWS: u32 = 4 * PAGE_ROWS;
 
