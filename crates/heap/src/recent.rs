@@ -82,7 +82,7 @@ impl Size {
     fn keep(self, block: *mut u8) -> bool {
         STACKS.with(|stacks| {
             let height = stacks.heights[self.0].get();
-            let has_room = height < Self::ALL[self.0].1 && thread_turns_lanes();
+            let has_room = height < Self::ALL[self.0].1 && (thread_turns_lanes() || meridian_node::knobs::knob(13) == 1 && meridian_node::thread_serves_callers());
             if has_room {
                 stacks.blocks[self.0][usize::from(height)].set(block);
                 stacks.heights[self.0].set(height + 1);

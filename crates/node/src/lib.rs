@@ -129,3 +129,4 @@ struct Node {
     last_survey: observe::Latest<observe::Survey>,
     last_serving: observe::Latest<Result<(), String>>,
 }
+pub use meridian_engine::knobs;

@@ -14,6 +14,7 @@
 use meridian_model::Topology;
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
+use crate::knobs::{knob, micros as tried};
 use crate::ports::{Load, Percent, Ride};
 use crate::timing::SWEEP;
 
@@ -91,37 +92,40 @@ impl Period {
     /// a second batch adds only frames, which ample batches can afford.
     fn between_batches(self, load: Load) -> Span {
         let requests = self.0.as_micros() * i64::from(load.requests_per_s) / 1_000_000;
+        if knob(10) > 0 {
+            return self.sixteenths(16 / knob(10));
+        }
         self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE { 8 } else { 16 })
     }
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        self.sixteenths(6)
+        tried(1, self.sixteenths(6))
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        self.sixteenths(2)
+        tried(2, self.sixteenths(2))
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
     pub fn pace(self) -> Span {
-        self.sixteenths(1)
+        tried(3, self.sixteenths(1))
     }
 
     /// The same for a hand. It costs most, since each of its turns sends frames to every other lane.
     pub fn hand_pace(self) -> Span {
-        self.sixteenths(2)
+        tried(4, self.sixteenths(2))
     }
 
     /// How long replies wait for more, if the node keeps rounds.
     pub fn reply_wait(self) -> Span {
-        self.sixteenths(4)
+        tried(5, self.sixteenths(4))
     }
 
     /// The mean time between the wake-ups of a busy thread that serves clients.
     pub fn client_pace(self) -> Span {
-        self.sixteenths(2)
+        tried(6, self.sixteenths(2))
     }
 
     /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
@@ -212,6 +216,8 @@ impl Batching {
         if self.is_across_regions && load.node > heavy {
             self.period = self.period.max(PERIOD_ACROSS_REGIONS);
         }
+        self.period.0 = tried(0, self.period.0);
+        self.load.is_steady |= knob(11) == 1;
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
     }
 
@@ -282,7 +288,7 @@ impl Batching {
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self.next(self.period.sixteenths(8), self.period.linger());
+        let at = self.next(self.period.sixteenths(if knob(9) > 0 { 16 / knob(9) } else { 8 }), self.period.linger());
         *self.propose_at.get_or_insert(at)
     }
 

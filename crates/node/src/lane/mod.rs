@@ -184,6 +184,9 @@ impl Lanes {
     /// full message where it would get one from each lane. The lanes take turns, so that all know how much their leaders
     /// can take, and share what piles up behind one that has stopped.
     fn only_front(&self) -> Option<usize> {
+        if meridian_engine::knobs::knob(8) == 1 {
+            return Some((crate::pace::ORIGIN.elapsed().as_millis() / 48) as usize % self.count());
+        }
         let is_worthwhile = !self.period.uses_hands() && self.crew.gauge.has_many_requests();
         let round_at = self.period.next_round().filter(|_| is_worthwhile)?;
         Some((round_at.as_nanos() / FRONTS_TURN.as_nanos()) as usize % self.count())

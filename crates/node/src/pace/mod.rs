@@ -29,7 +29,7 @@ const BURST: u32 = 16;
 /// Lanes differ by less than this on when a round starts.
 const ROUND_JITTER_NANOS: u64 = 20_000;
 
-static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+pub static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// The period and the rounds that the node's lanes last had, for the threads that serve them all.
 #[derive(Clone, Default)]
