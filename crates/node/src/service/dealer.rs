@@ -6,15 +6,14 @@ use meridian_api::Items;
 use meridian_cluster::Role;
 use meridian_model::limits::{Metered, SMALL_READ_WALLETS, SUBMISSION_WEIGHT};
 use meridian_model::{
-    Conditions, Invalid, LEGS_MAX, Refusal, Reply, Request, SmallRequest, SmallRequests, WalletId,
-    prefetch_end,
+    Conditions, Invalid, LEGS_MAX, Refusal, Reply, Request, SmallRequest, WalletId,
 };
 use meridian_time::Span;
 
 use super::exchange::WideReads;
 use super::meters::Caller;
-use super::pile::Pile;
-use crate::lane::{Outlet, Submission};
+use super::pile::{Pile, SmallPile};
+use crate::lane::Outlet;
 
 /// What the requests of a pile have in common, besides their lane.
 #[derive(Clone, Copy)]
@@ -38,12 +37,6 @@ impl Sort {
         let limited = Metered::ALL.into_iter().flat_map(|it| [Self::Limited(it), Self::Wide(it)]);
         [Self::Prompt].into_iter().chain(limited)
     }
-}
-
-#[derive(Default)]
-struct SmallPile {
-    tags: Vec<u64>,
-    requests: SmallRequests,
 }
 
 /// What holds for all the items that are dealt together.
@@ -111,14 +104,12 @@ impl<L: Fn(Option<WalletId>) -> usize, K: FnMut(&Request) -> Option<Metered>> It
         }
         let (lane, conditions) =
             ((self.lane_for)(Some(request.first_wallet())), self.aged(conditions));
-        if self.small[lane].tags.is_empty() {
+        if self.small[lane].is_empty() {
             self.begin_small(lane);
         }
         let pile = &mut self.small[lane];
-        prefetch_end(&pile.tags);
-        pile.tags.push(tag);
-        pile.requests.push(request, conditions);
-        if pile.requests.weight() >= SUBMISSION_WEIGHT {
+        pile.push(tag, request, conditions);
+        if pile.weight() >= SUBMISSION_WEIGHT {
             self.submit_small(lane);
         }
     }
@@ -180,17 +171,16 @@ impl<L, K> Dealer<'_, L, K> {
     #[inline(never)]
     fn begin_small(&mut self, lane: usize) {
         let [transfers, reads, _] = self.deal.counts.map(|it| self.share(it));
-        self.small[lane].tags.reserve_exact(transfers + reads);
-        self.small[lane].requests.reserve((transfers, reads));
+        self.small[lane].reserve(transfers, reads);
     }
 
     #[inline(never)]
     fn submit_small(&mut self, lane: usize) {
-        let (SmallPile { tags, requests }, Deal { caller, outlet, transit, .. }) =
+        let (pile, Deal { caller, outlet, transit, .. }) =
             (std::mem::take(&mut self.small[lane]), &self.deal);
-        if !tags.is_empty() {
-            let submission = Submission::of_small((*outlet).clone(), tags, requests);
-            caller.meters.lanes.submit(lane, submission.by(caller.permit.id).after(*transit));
+        if !pile.is_empty() {
+            let submission = pile.into_submission(outlet, caller.permit.id);
+            caller.meters.lanes.submit(lane, submission.after(*transit));
         }
     }
 

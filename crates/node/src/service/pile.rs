@@ -1,7 +1,7 @@
 //! Requests for one lane that will be submitted together.
 
 use meridian_engine::TokenId;
-use meridian_model::{Conditions, Request};
+use meridian_model::{Conditions, Request, SmallRequest, SmallRequests, prefetch_end};
 
 use crate::lane::{Outlet, Submission};
 
@@ -26,7 +26,7 @@ impl Pile {
 
     #[inline]
     pub fn push(&mut self, tag: u64, request: Request, conditions: Conditions) {
-        meridian_model::prefetch_end(&self.requests);
+        prefetch_end(&self.requests);
         self.weight += request.weight();
         self.conditions.push(conditions);
         self.tags.push(tag);
@@ -35,5 +35,40 @@ impl Pile {
 
     pub fn into_submission(self, outlet: &Outlet, token: TokenId) -> Submission {
         Submission::batch(outlet.clone(), self.tags, self.requests).by(token).on(self.conditions)
+    }
+}
+
+/// The same for those that travel as bytes.
+#[derive(Clone, Default)]
+pub struct SmallPile {
+    tags: Vec<u64>,
+    requests: SmallRequests,
+}
+
+impl SmallPile {
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.tags.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn weight(&self) -> usize {
+        self.requests.weight()
+    }
+
+    pub fn reserve(&mut self, transfers: usize, reads: usize) {
+        self.tags.reserve_exact(transfers + reads);
+        self.requests.reserve((transfers, reads));
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, tag: u64, request: SmallRequest, conditions: Conditions) {
+        prefetch_end(&self.tags);
+        self.tags.push(tag);
+        self.requests.push(request, conditions);
+    }
+
+    pub fn into_submission(self, outlet: &Outlet, token: TokenId) -> Submission {
+        Submission::of_small(outlet.clone(), self.tags, self.requests).by(token)
     }
 }
