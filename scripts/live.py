@@ -41,7 +41,7 @@ try:
     us=lambda *ns: f"{f(ns,0)/1e9:.2f}c/{f(ns,2)/1e3:.1f}k"
     tl=[r['timeline'][t] for t in when[s] if t<len(r['timeline'])]
     lat=' '.join(f"{st.median(x[k] or 0 for x in tl):.2f}" for k in ('p50_ms','p99_ms')) if tl else ''
-    if 'callers' in case: rate=st.median(x['confirmed'] for x in tl); lat+=f' {rate:.0f}/s {f(("lanes","peers","api","store-log"),0)/1e3/max(1,rate):.1f}us'
+    if 'callers' in case: rate=st.median(x['confirmed'] for x in tl); lat+=f' {rate:.0f}/s api {f(("api",),0)/1e3/max(1,rate):.1f} {f(("lanes","peers","api","store-log"),0)/1e3/max(1,rate):.1f}us'
     out.append(f"{s} L {us('lanes','peers')} api {us('api')} log {us('store-log')} | {lat}")
   print('\n'.join(out))
 except Exception as e:

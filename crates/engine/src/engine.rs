@@ -190,6 +190,11 @@ impl<D: Disk> Engine<D> {
         self.lane.turn.batching.period
     }
 
+    /// How long the log is to wait for other nodes' entries, as of the last turn.
+    pub fn sync_wait(&self) -> Span {
+        self.lane.turn.batching.period_for_hops().sync_wait()
+    }
+
     /// As of the last turn, if the node keeps any.
     pub fn rounds(&self) -> Option<Rounds> {
         self.lane.turn.batching.rounds()

@@ -9,11 +9,13 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
 
-use meridian_node::thread_turns_lanes;
+use meridian_node::{thread_serves_callers, thread_turns_lanes};
 use mimalloc::MiMalloc;
 
 const ALIGNMENT: usize = 16;
 const LARGEST_BYTES: usize = 32 << 10;
+/// Callers choose the sizes on their threads, so those keep only what an ordinary call needs.
+const LARGEST_FOR_CALLERS: Size = Size::of_bytes(2 << 10);
 const SIZES: usize = Size::of_bytes(LARGEST_BYTES).0 + 1;
 /// What a thread keeps of each size.
 const BLOCKS_MAX: usize = 255;
@@ -82,7 +84,11 @@ impl Size {
     fn keep(self, block: *mut u8) -> bool {
         STACKS.with(|stacks| {
             let height = stacks.heights[self.0].get();
-            let has_room = height < Self::ALL[self.0].1 && (thread_turns_lanes() || meridian_node::knobs::knob(13) == 1 && meridian_node::thread_serves_callers());
+            let has_room = height < Self::ALL[self.0].1
+                && (thread_turns_lanes()
+                    || meridian_node::knobs::knob(13) == 0
+                        && self.0 <= LARGEST_FOR_CALLERS.0
+                        && thread_serves_callers());
             if has_room {
                 stacks.blocks[self.0][usize::from(height)].set(block);
                 stacks.heights[self.0].set(height + 1);

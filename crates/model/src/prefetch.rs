@@ -82,9 +82,15 @@ pub fn fetch_each<'a, T: 'a>(values: impl Iterator<Item = &'a T>) {
 /// The same for every line of a list.
 #[inline]
 pub fn fetch_all<T>(list: &[T]) {
-    let (first, bytes) = (list.as_ptr().cast::<u8>(), size_of_val(list));
+    fetch_whole(list);
+}
+
+/// The same for any value.
+#[inline]
+pub fn fetch_whole<T: ?Sized>(value: &T) {
+    let (first, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
     for offset in (0..bytes).step_by(64).chain(bytes.checked_sub(1)) {
-        // SAFETY: the byte is in the list.
+        // SAFETY: the byte is in the value.
         unsafe { load(first.add(offset)) };
     }
 }

@@ -25,6 +25,10 @@ const PERIOD_MAX: Span = Span::from_millis(24);
 const PERIOD_STEADY: Span = Span::from_millis(3);
 /// The same under an ample load. It is taken once the lanes are about to outgrow one thread.
 const PERIOD_AMPLE: Span = Span::from_millis(6);
+/// In one region it is this instead, which costs the same: so long a round no longer fits the caches, or one proposal.
+const PERIOD_AMPLE_NEARBY: Span = Span::from_micros(4_500);
+/// From the first of these loads to the second, a round's hops grow from two thirds of their usual time to all of it.
+const LIGHT: std::ops::Range<Percent> = 40..60;
 const THREAD_FULL: Percent = 85;
 /// A lane that keeps rounds has a turn at the start of so many after its last request, to save being woken for the next.
 const ROUNDS_EXPECTANT: i64 = 8;
@@ -95,7 +99,8 @@ impl Period {
         if knob(10) > 0 {
             return self.sixteenths(16 / knob(10));
         }
-        self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE { 8 } else { 16 })
+        let is_long = self.0 != PERIOD_AMPLE_NEARBY;
+        self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE && is_long { 8 } else { 16 })
     }
 
     /// How long a batch's records take to reach their groups, which then propose them.
@@ -216,6 +221,13 @@ impl Batching {
         if self.is_across_regions && load.node > heavy {
             self.period = self.period.max(PERIOD_ACROSS_REGIONS);
         }
+        if !self.is_across_regions
+            && load.is_ample
+            && self.period.0 == PERIOD_AMPLE
+            && knob(18) == 0
+        {
+            self.period = Period(PERIOD_AMPLE_NEARBY);
+        }
         self.period.0 = tried(0, self.period.0);
         self.load.is_steady |= knob(11) == 1;
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
@@ -286,18 +298,33 @@ impl Batching {
         }
     }
 
+    /// The period whose linger and wait for a sync suit this load. A light round has few rows, so its hops are quick.
+    pub fn period_for_hops(&self) -> Period {
+        if self.period.0 != PERIOD_STEADY || !self.load.is_steady || knob(20) == 1 {
+            return self.period;
+        }
+        let (length, above) =
+            (LIGHT.len() as i64, self.load.node.clamp(LIGHT.start, LIGHT.end) - LIGHT.start);
+        Period(Span::from_nanos(
+            PERIOD_STEADY.as_nanos() * (2 * length + i64::from(above)) / (3 * length),
+        ))
+    }
+
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self.next(self.period.sixteenths(if knob(9) > 0 { 16 / knob(9) } else { 8 }), self.period.linger());
+        let at = self.next(
+            self.period.sixteenths(if knob(9) > 0 { 16 / knob(9) } else { 8 }),
+            self.period_for_hops().linger(),
+        );
         *self.propose_at.get_or_insert(at)
     }
 
     /// The rest of its batch has come when the groups propose, and a decline that missed that entry
     /// would cost the whole node another round. A short period leaves too little time for a hop.
     pub fn decline_waits(&mut self) {
-        let at = match self.period.linger() {
-            linger if linger < DECLINE_WAIT => self.now + DECLINE_WAIT,
-            _ => self.records_wait(),
+        let at = match self.period.0 < PERIOD_STEADY {
+            true => self.now + DECLINE_WAIT,
+            false => self.records_wait(),
         };
         self.decline_at.get_or_insert(at);
     }

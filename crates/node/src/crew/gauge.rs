@@ -30,6 +30,15 @@ const AMPLE_UNTIL: f64 = 130_000.0;
 /// From so many a second, it pays to gather requests and replies. Below it, that costs more in latency than it saves.
 const MANY_REQUESTS: f64 = 30_000.0;
 
+/// Whether more requests would come if these waited. Only then are they a reason for a longer period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrivals {
+    Independent,
+    /// Their callers wait for each answer.
+    FromFew,
+    FromCrowd,
+}
+
 pub struct Gauge {
     loads: Vec<AtomicU16>,
     flat_out: Vec<AtomicBool>,
@@ -39,10 +48,10 @@ pub struct Gauge {
     is_steady: AtomicBool,
     is_ample: AtomicBool,
     has_many_requests: AtomicBool,
+    has_crowd: AtomicBool,
     has_cores_to_spare: AtomicBool,
-    /// Since the loads were last worked out.
-    requests: AtomicUsize,
-    lone_requests: AtomicUsize,
+    /// Since the loads were last worked out, by their [`Arrivals`].
+    requests: [AtomicUsize; 3],
     steady_requests: AtomicUsize,
     discounted_nanos: AtomicU64,
     /// How many lanes could run at once.
@@ -89,8 +98,8 @@ impl Gauge {
             is_ample: AtomicBool::new(false),
             has_many_requests: AtomicBool::new(false),
             has_cores_to_spare: AtomicBool::new(false),
-            requests: AtomicUsize::new(0),
-            lone_requests: AtomicUsize::new(0),
+            has_crowd: AtomicBool::new(false),
+            requests: Default::default(),
             steady_requests: AtomicUsize::new(0),
             discounted_nanos: AtomicU64::new(0),
             width: lanes.min(cores) as f64,
@@ -103,9 +112,8 @@ impl Gauge {
         self.tally.lock().threads.extend(Schedule::of_this_thread());
     }
 
-    pub fn count_requests(&self, weight: usize, expect_company: bool) {
-        let count = if expect_company { &self.requests } else { &self.lone_requests };
-        count.fetch_add(weight, Relaxed);
+    pub fn count_requests(&self, weight: usize, arrivals: Arrivals) {
+        self.requests[arrivals as usize].fetch_add(weight, Relaxed);
     }
 
     /// For requests from callers that do not wait for their answers.
@@ -126,6 +134,11 @@ impl Gauge {
     /// See [`MANY_REQUESTS`].
     pub fn has_many_requests(&self) -> bool {
         self.has_many_requests.load(Relaxed)
+    }
+
+    /// Whether its load is mostly from many callers that wait for each answer.
+    pub fn has_crowd(&self) -> bool {
+        self.has_crowd.load(Relaxed)
     }
 
     pub fn load(&self, lane: usize) -> Load {
@@ -162,10 +175,15 @@ impl Gauge {
         let discounted = Duration::from_nanos(self.discounted_nanos.swap(0, Relaxed)).as_secs_f64();
         let node = wanted.max(tally.in_turns.iter().sum()) - discounted;
         self.node.store((100.0 * node / seconds).round() as Percent, Relaxed);
-        let [requests, lone] =
-            [&self.requests, &self.lone_requests].map(|it| it.swap(0, Relaxed) as f64 / seconds);
+        let [requests, few, crowd] =
+            self.requests.each_ref().map(|it| it.swap(0, Relaxed) as f64 / seconds);
         self.requests_per_s.store((requests / self.loads.len() as f64) as u32, Relaxed);
-        self.has_many_requests.store(requests + lone >= MANY_REQUESTS, Relaxed);
+        self.has_many_requests.store(requests + few + crowd >= MANY_REQUESTS, Relaxed);
+        let least = if self.has_crowd() { few / 4.0 } else { few };
+        self.has_crowd.store(
+            crowd > least.max(2.0 * requests) && meridian_engine::knobs::knob(19) == 0,
+            Relaxed,
+        );
         let steady = self.steady_requests.swap(0, Relaxed) as f64 / seconds;
         self.is_steady.store(is_steady(self.is_steady.load(Relaxed), steady), Relaxed);
         self.is_ample.store(is_ample(self.is_ample.load(Relaxed), steady), Relaxed);

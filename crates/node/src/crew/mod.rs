@@ -30,7 +30,7 @@ use tokio::sync::Notify;
 
 use crate::pace::{Pacer, SharedPeriod, thread_cpu};
 use gauge::Gauge;
-pub use gauge::{PERIOD as GAUGING, is_ample, is_flat_out, is_steady, share_out};
+pub use gauge::{Arrivals, PERIOD as GAUGING, is_ample, is_flat_out, is_steady, share_out};
 pub use plan::{Planner, SOCKETS, Worker};
 pub use relief::{Relief, choose as choose_relief};
 
@@ -269,6 +269,7 @@ impl Crew {
                 let in_sockets = (cpu - weighed_cpu).saturating_sub(in_lanes);
                 planner.has_backlog = std::mem::take(&mut in_long_rounds) > in_lanes / 2;
                 planner.is_ample = self.gauge.load(0).is_ample;
+                planner.has_crowd = self.gauge.has_crowd();
                 self.weigh(&mut planner, now - weighed_at, in_sockets);
                 (weighed_at, weighed_cpu, in_lanes) = (now, cpu, Duration::ZERO);
             }

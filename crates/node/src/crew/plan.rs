@@ -19,7 +19,7 @@ struct Limits {
 /// The first hands cost half as much again, so they are put off. Each further one costs little.
 const BESIDE_SOCKETS: Limits = Limits { full: 0.9, comfortable: 0.82 };
 /// One hand works beside the sockets' thread, which keeps a share of the lanes. Two full threads seldom sleep.
-const IN_A_PAIR: Limits = Limits { full: 0.88, comfortable: 0.75 };
+const IN_A_PAIR: Limits = Limits { full: 0.9, comfortable: 0.8 };
 const ON_HANDS: Limits = Limits { full: 0.7, comfortable: 0.55 };
 /// One weighing this high means that the load has leapt, by no one knows how much.
 const SATURATED: f64 = 0.95;
@@ -31,6 +31,7 @@ const WITHOUT_HANDS: (f64, f64) = (0.6, 0.4);
 const AMPLE_WITHOUT_HANDS: (f64, f64) = (0.85, 0.6);
 const WITHOUT_THE_PAIR: (f64, f64) = (0.75, 0.75);
 const AMPLE_WITHOUT_THE_PAIR: (f64, f64) = (0.92, 0.92);
+const LEFT_IN_A_PAIR: f64 = 0.88;
 /// How long there must have been room. It doubles after each step that soon had to be taken back.
 const PATIENCE_MIN: Duration = Duration::from_millis(300);
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
@@ -44,6 +45,9 @@ pub struct Planner {
     pub has_backlog: bool,
     /// See [`Load::is_ample`](meridian_engine::Load::is_ample).
     pub is_ample: bool,
+    /// Callers that wait for each answer allow no period. Any number of threads then fill their time with
+    /// ever smaller turns, so being full shows no need for more. See journal/waiting-callers.md.
+    pub has_crowd: bool,
     hands_max: usize,
     workers: Vec<Worker>,
     lanes: Vec<f64>,
@@ -58,6 +62,7 @@ impl Planner {
         Self {
             has_backlog: true,
             is_ample: false,
+            has_crowd: false,
             hands_max,
             workers: vec![SOCKETS; lanes],
             lanes: vec![0.0; lanes],
@@ -95,7 +100,13 @@ impl Planner {
             *load += (new - *load) * NEWEST;
         }
         let load = fullest(&self.workers, &self.lanes, self.sockets);
-        let fewer = self.fewest_hands().filter(|&hands| hands < self.hands());
+        let most = self.hands_max.min(if self.has_crowd {
+            (self.lanes.len() / 2).max(1)
+        } else {
+            usize::MAX
+        });
+        let fewest = self.fewest_hands().unwrap_or(most).min(most);
+        let fewer = Some(fewest).filter(|&hands| hands < self.hands());
         self.room_for = if fewer.is_some() { self.room_for + period } else { Duration::ZERO };
         self.gathered_for = self.gathered_for.map(|so_far| so_far + period);
         if self.gathered_for.take_if(|so_far| *so_far > SOON).is_some() {
@@ -107,14 +118,14 @@ impl Planner {
             _ => ON_HANDS,
         };
         if (leapt || load > limits.full)
+            && self.hands() <= most
             && (self.uses_hands() || self.has_backlog || load > SATURATED)
         {
             let least = match leapt {
                 true => (2 * self.hands()).max(2),
                 false => self.hands().max(if self.is_pair(1) { 1 } else { 2 }),
             };
-            let least = least.min(self.hands_max);
-            let hands = self.fewest_hands().unwrap_or(self.hands_max).max(least);
+            let hands = fewest.max(least.min(most));
             if hands > self.hands() {
                 self.doubt_gathering();
             }
@@ -161,8 +172,9 @@ impl Planner {
         if self.uses_hands() && alone < BESIDE_SOCKETS.comfortable && !has_hot_lane {
             return Some(0);
         }
+        let left = if self.hands() > 1 { LEFT_IN_A_PAIR } else { 1.0 };
         if self.is_pair(1)
-            && fullest(&self.pack(1), &self.lanes, self.sockets) <= IN_A_PAIR.comfortable
+            && left * fullest(&self.pack(1), &self.lanes, self.sockets) <= IN_A_PAIR.comfortable
         {
             return Some(1);
         }
@@ -171,9 +183,9 @@ impl Planner {
         choices.find(|&hands| fullest(&self.pack(hands), &self.lanes, self.sockets) <= limit)
     }
 
-    /// Only under an ample load. Lighter ones need hands for their many turns, whose packets must not wait for a lane.
+    /// Only under an ample load or a crowd. Lighter ones need hands for their many turns, whose packets must not wait for a lane.
     fn is_pair(&self, hands: usize) -> bool {
-        hands == 1 && self.hands_max > 1 && (self.is_ample || self.hands() == 1)
+        hands == 1 && self.hands_max > 1 && (self.is_ample || self.has_crowd || self.hands() == 1)
     }
 
     fn left_without_hands(&self) -> (f64, f64) {
@@ -282,6 +294,18 @@ mod tests {
         assert!((0..1_000).all(|_| after(planner, 1, [0.22; 4]) == [1, SOCKETS, 1, SOCKETS]));
         assert_eq!(after(planner, 100, [0.42; 4]), [1, 2, 3, 4]);
         assert_eq!(after(planner, 100, [0.1; 4]), [SOCKETS; 4]);
+    }
+
+    #[test]
+    fn a_crowd_gets_a_hand_for_two_lanes_however_full_they_are_and_a_flood_gets_all_for_a_while() {
+        let planner = &mut Planner { has_crowd: true, ..Planner::new(4, 4) };
+        assert!((0..100).all(|_| after(planner, 1, [0.5; 4]) == [1, 2, 1, 2]));
+        assert_eq!(after(planner, 100, [0.1; 4]), [SOCKETS; 4]);
+        planner.meet_flood(FLOODED_ROUND);
+        assert_eq!(after(planner, 10, [0.9; 4]), [1, 2, 3, 4]);
+        assert_eq!(after(planner, 100, [0.9; 4]), [1, 2, 1, 2]);
+        planner.has_crowd = false;
+        assert_eq!(after(planner, 1, [0.5; 4]), [1, 2, 3, 4]);
     }
 
     #[test]

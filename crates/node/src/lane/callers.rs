@@ -13,6 +13,7 @@ use slab::Slab;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::latency::{Latencies, Latency};
+use crate::crew::Arrivals;
 
 /// The way back to one client stream. The stream bounds it, by limiting its unanswered requests.
 #[derive(Clone)]
@@ -34,8 +35,7 @@ pub struct Submission {
     pub weight: usize,
     has_heavy: bool,
     pub(super) arrived: Instant,
-    /// Whether more like it would come if it waited. If not, it is no reason for a longer period.
-    pub(super) expects_company: bool,
+    pub(super) arrivals: Arrivals,
     /// How long it lay in sockets before that.
     transit: Span,
     /// For the first few of `requests`, or all.
@@ -75,7 +75,7 @@ impl Submission {
             small: SmallRequests::default(),
             requests,
             arrived: Instant::now(),
-            expects_company: true,
+            arrivals: Arrivals::Independent,
             transit: Span::ZERO,
             conditions: Vec::new(),
         }
@@ -93,8 +93,8 @@ impl Submission {
         Self { transit, ..self }
     }
 
-    pub fn expecting_company(self, expects_company: bool) -> Self {
-        Self { expects_company, ..self }
+    pub fn among(self, arrivals: Arrivals) -> Self {
+        Self { arrivals, ..self }
     }
 
     /// The permits go back bit by bit, as the requests are answered.

@@ -96,7 +96,17 @@ impl Work for Driver {
         effects.drain(..).for_each(|effect| self.perform(effect, rounds, turned));
         self.effects = effects;
         self.send(rounds, began);
-        meridian_engine::knobs::trace(if self.has_replied { "turn-replied" } else { "turn" }, [self.me.lane.into(), began.elapsed().as_micros() as usize, came.0, came.1, self.outgoing.len(), self.batches.len()]);
+        meridian_engine::knobs::trace(
+            if self.has_replied { "turn-replied" } else { "turn" },
+            [
+                self.me.lane.into(),
+                began.elapsed().as_micros() as usize,
+                came.0,
+                came.1,
+                self.outgoing.len(),
+                self.batches.len(),
+            ],
+        );
         self.outgoing.drain(..).for_each(|sent| self.engine.recycle(sent.frame));
         if self.mail.status_wanted || self.turns == 0 {
             let (status, latencies) = (self.status(), self.callers.latencies);
@@ -125,7 +135,7 @@ impl Work for Driver {
     /// The log and the clients' threads start on what they are given at once. So they are given all
     /// the round's work together, which then shares a sync and a packet.
     fn flush(&mut self) {
-        let patience = self.engine.period().sync_wait().to_duration();
+        let patience = self.engine.sync_wait().to_duration();
         self.batches.drain(..).for_each(|batch| self.log.persist_in_company(batch, patience));
         let has_replied = std::mem::take(&mut self.has_replied);
         if has_replied {

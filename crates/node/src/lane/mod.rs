@@ -180,15 +180,17 @@ impl Lanes {
         wallet.map_or(0, |wallet| self.of_group(self.sharding.group_of(wallet)))
     }
 
-    /// The lane that takes all of the next round's requests, while one thread turns them all. Each group then gets one
+    /// The lane that takes all of the next round's requests, while one thread turns them all or a crowd waits. Each group then gets one
     /// full message where it would get one from each lane. The lanes take turns, so that all know how much their leaders
     /// can take, and share what piles up behind one that has stopped.
     fn only_front(&self) -> Option<usize> {
-        if meridian_engine::knobs::knob(8) == 1 {
-            return Some((crate::pace::ORIGIN.elapsed().as_millis() / 48) as usize % self.count());
-        }
-        let is_worthwhile = !self.period.uses_hands() && self.crew.gauge.has_many_requests();
-        let round_at = self.period.next_round().filter(|_| is_worthwhile)?;
+        let gauge = &self.crew.gauge;
+        let round_at = if gauge.has_crowd() || meridian_engine::knobs::knob(8) == 1 {
+            crate::pace::ORIGIN.elapsed().into()
+        } else {
+            let is_worthwhile = !self.period.uses_hands() && gauge.has_many_requests();
+            self.period.next_round().filter(|_| is_worthwhile)?
+        };
         Some((round_at.as_nanos() / FRONTS_TURN.as_nanos()) as usize % self.count())
     }
 
@@ -218,7 +220,7 @@ impl Lanes {
         let weight = submission.weight;
         // Bulk work comes in submissions of its own. It gains nothing by a longer period.
         if !submission.requests.first().is_some_and(Request::is_bulk) {
-            self.crew.gauge.count_requests(weight, submission.expects_company);
+            self.crew.gauge.count_requests(weight, submission.arrivals);
             if submission.small.has_transfers()
                 || submission.requests.iter().any(|it| matches!(it, Request::Transfer(_)))
             {

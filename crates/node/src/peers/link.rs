@@ -283,7 +283,10 @@ impl Link {
             }
             writer.write_all(&bytes).await?;
             writer.flush().await?;
-            meridian_engine::knobs::trace("wrote", [self.peer.into(), bytes.len(), written_at.elapsed().as_micros() as usize, 0, 0, 0]);
+            meridian_engine::knobs::trace(
+                "wrote",
+                [self.peer.into(), bytes.len(), written_at.elapsed().as_micros() as usize, 0, 0, 0],
+            );
             transport.counters.writes.fetch_add(1, Relaxed);
             transport.counters.bytes_sent.fetch_add(bytes.len() as u64, Relaxed);
             bytes.clear();

@@ -3,6 +3,10 @@
 //! A caller that waits for its answer sends nothing more, so waiting only slows it down. That is worth it once there
 //! are so many that the node has no cores to spare. `journal/unary-calls.md` has the figures.
 
+use crate::crew::Arrivals;
+
+/// With more calls than this under way, a node's threads are never idle for long, and more of them add little.
+const CROWD_CALLS: usize = 40;
 /// The calls that a node may have under way before any count, whatever their callers are like.
 const FEW_CALLS: usize = 128;
 /// The same in connections, for each lane, while each makes one call at a time.
@@ -32,20 +36,28 @@ impl Company {
     }
 
     /// `under_way` are the calls of the whole node, and `connections` those of this thread.
-    pub fn is_expected(&self, under_way: usize, connections: usize) -> bool {
+    pub fn arrivals(&self, under_way: usize, connections: usize) -> Arrivals {
         let do_not_wait = 4 * self.overlap > OVERLAPS_MAX * CALLS_PER_OVERLAP;
-        under_way > FEW_CALLS && (do_not_wait || connections > self.connections_max)
+        if under_way > FEW_CALLS && (do_not_wait || connections > self.connections_max) {
+            Arrivals::Independent
+        } else if under_way > CROWD_CALLS {
+            Arrivals::FromCrowd
+        } else {
+            Arrivals::FromFew
+        }
     }
 }
 
 #[test]
 fn only_callers_that_do_not_wait_or_a_large_crowd_are_kept_waiting() {
+    use Arrivals::{FromCrowd, FromFew, Independent};
     let mut company = Company::new(3, 3);
+    assert_eq!(company.arrivals(30, 5_000), FromFew);
     let mut verdicts = |overlap_in: usize| {
         (1..=20_000).for_each(|call: usize| company.note_call(call.is_multiple_of(overlap_in)));
-        [(128, 5_000), (340, 115), (600, 200)].map(|(calls, all)| company.is_expected(calls, all))
+        [(128, 5_000), (340, 115), (600, 200)].map(|(calls, all)| company.arrivals(calls, all))
     };
-    assert_eq!(verdicts(usize::MAX), [false, false, true]);
-    assert_eq!(verdicts(100), [false, true, true]);
-    assert_eq!(verdicts(1_000), [false, false, true]);
+    assert_eq!(verdicts(usize::MAX), [FromCrowd, FromCrowd, Independent]);
+    assert_eq!(verdicts(100), [FromCrowd, Independent, Independent]);
+    assert_eq!(verdicts(1_000), [FromCrowd, FromCrowd, Independent]);
 }

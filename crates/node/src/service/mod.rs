@@ -156,7 +156,9 @@ impl Api {
         let connections = |thread: &&Arc<Handle>| Arc::strong_count(thread) - 1;
         let all: usize = threads.clone().map(|thread| connections(&thread)).sum();
         let least = self.meters.lanes.count().div_ceil(LANES_PER_API_THREAD);
-        let in_use = threads.take(least.max(1 + all / (CONNECTIONS_PER_THREAD as i64 + meridian_engine::knobs::knob(16)) as usize));
+        let in_use = threads.take(least.max(
+            1 + all / (CONNECTIONS_PER_THREAD as i64 + meridian_engine::knobs::knob(16)) as usize,
+        ));
         in_use.min_by_key(connections).expect("there is a thread").clone()
     }
 

@@ -152,13 +152,14 @@ async fn serve(
     under_way: Arc<AtomicUsize>,
 ) {
     let (mut replies, mut waiting) = (Mailbox::new(), Slab::<Waiting>::new());
-    let (mut came, mut piles) = (Vec::new(), vec![(SmallPile::default(), Pile::default()); lanes.count()]);
+    let (mut came, mut piles) =
+        (Vec::new(), vec![(SmallPile::default(), Pile::default()); lanes.count()]);
     loop {
         tokio::select! {
             1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
                 came.iter().for_each(|it| company.note_call(it.2.overlaps));
                 let all = under_way.fetch_add(came.len(), Relaxed) + came.len();
-                let are_many = company.is_expected(all, thread.strong_count());
+                let arrivals = company.arrivals(all, thread.strong_count());
                 let lane_for = lanes.dealer();
                 came.sort_by_key(|it| it.2.token);
                 while let Some(token) = came.last().map(|it| it.2.token) {
@@ -178,7 +179,7 @@ async fn serve(
                         }
                     }
                     for (lane, (small, others)) in piles.iter_mut().enumerate() {
-                        let submit = |it: Submission| lanes.submit(lane, it.expecting_company(are_many));
+                        let submit = |it: Submission| lanes.submit(lane, it.among(arrivals));
                         if !small.is_empty() {
                             submit(std::mem::take(small).into_submission(&replies.outlet, token));
                         }
@@ -223,6 +224,9 @@ impl Waiting {
         };
         match body {
             Ok(body) => respond.with(|http, id| {
+                if meridian_engine::knobs::knob(17) & 4 == 0 {
+                    http.fetch();
+                }
                 http.send_headers(id, &HEADERS[..2 + usize::from(is_sick)], false);
                 http.send_data(id, self.charge.until_sent(body), Some(TRAILERS));
             }),

@@ -26,6 +26,7 @@ pub struct Crew {
     width: u16,
     cores: u16,
     pub(super) period: Period,
+    pub(super) sync_wait: Span,
     pub(super) between_rounds: Option<Span>,
     weighing: Usage,
     gauging: Usage,

@@ -64,7 +64,7 @@ impl World {
     /// How long the thread sleeps before it writes, so that other nodes' entries share the sync.
     pub(super) fn log_patience(&mut self, node: NodeId) -> Span {
         if self.daemon(node).log.synced.is_empty() {
-            self.period(node).sync_wait()
+            self.daemon(node).crew.sync_wait
         } else {
             Span::ZERO
         }
