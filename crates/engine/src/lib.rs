@@ -79,4 +79,3 @@ pub fn forge_frame(frame: &[u8], mut mutate: impl FnMut(&mut Vec<u8>)) -> Option
     }
     (forged.len() > wire::Header::BYTES).then_some(forged)
 }
-pub use meridian_protocol::knobs;

@@ -86,9 +86,7 @@ impl Size {
             let height = stacks.heights[self.0].get();
             let has_room = height < Self::ALL[self.0].1
                 && (thread_turns_lanes()
-                    || meridian_node::knobs::knob(13) == 0
-                        && self.0 <= LARGEST_FOR_CALLERS.0
-                        && thread_serves_callers());
+                    || self.0 <= LARGEST_FOR_CALLERS.0 && thread_serves_callers());
             if has_room {
                 stacks.blocks[self.0][usize::from(height)].set(block);
                 stacks.heights[self.0].set(height + 1);

@@ -129,4 +129,3 @@ struct Node {
     last_survey: observe::Latest<observe::Survey>,
     last_serving: observe::Latest<Result<(), String>>,
 }
-pub use meridian_engine::knobs;

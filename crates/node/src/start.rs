@@ -63,7 +63,6 @@ pub fn run(
     archive: Option<ArchiveOptions>,
     backup: Option<Location>,
 ) -> anyhow::Result<Infallible> {
-    meridian_engine::knobs::follow();
     let descriptors = raise_file_limit();
     let (id, entry) = cluster.node(name)?;
     cluster.check_release()?;

@@ -14,7 +14,6 @@
 use meridian_model::Topology;
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
-use crate::knobs::{knob, micros as tried};
 use crate::ports::{Load, Percent, Ride};
 use crate::timing::SWEEP;
 
@@ -96,41 +95,38 @@ impl Period {
     /// a second batch adds only frames, which ample batches can afford.
     fn between_batches(self, load: Load) -> Span {
         let requests = self.0.as_micros() * i64::from(load.requests_per_s) / 1_000_000;
-        if knob(10) > 0 {
-            return self.sixteenths(16 / knob(10));
-        }
         let is_long = self.0 != PERIOD_AMPLE_NEARBY;
         self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE && is_long { 8 } else { 16 })
     }
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        tried(1, self.sixteenths(6))
+        self.sixteenths(6)
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        tried(2, self.sixteenths(2))
+        self.sixteenths(2)
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
     pub fn pace(self) -> Span {
-        tried(3, self.sixteenths(1))
+        self.sixteenths(1)
     }
 
     /// The same for a hand. It costs most, since each of its turns sends frames to every other lane.
     pub fn hand_pace(self) -> Span {
-        tried(4, self.sixteenths(2))
+        self.sixteenths(2)
     }
 
     /// How long replies wait for more, if the node keeps rounds.
     pub fn reply_wait(self) -> Span {
-        tried(5, self.sixteenths(4))
+        self.sixteenths(4)
     }
 
     /// The mean time between the wake-ups of a busy thread that serves clients.
     pub fn client_pace(self) -> Span {
-        tried(6, self.sixteenths(2))
+        self.sixteenths(2)
     }
 
     /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
@@ -221,15 +217,9 @@ impl Batching {
         if self.is_across_regions && load.node > heavy {
             self.period = self.period.max(PERIOD_ACROSS_REGIONS);
         }
-        if !self.is_across_regions
-            && load.is_ample
-            && self.period.0 == PERIOD_AMPLE
-            && knob(18) == 0
-        {
+        if !self.is_across_regions && load.is_ample && self.period.0 == PERIOD_AMPLE {
             self.period = Period(PERIOD_AMPLE_NEARBY);
         }
-        self.period.0 = tried(0, self.period.0);
-        self.load.is_steady |= knob(11) == 1;
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
     }
 
@@ -300,7 +290,7 @@ impl Batching {
 
     /// The period whose linger and wait for a sync suit this load. A light round has few rows, so its hops are quick.
     pub fn period_for_hops(&self) -> Period {
-        if self.period.0 != PERIOD_STEADY || !self.load.is_steady || knob(20) == 1 {
+        if self.period.0 != PERIOD_STEADY || !self.load.is_steady {
             return self.period;
         }
         let (length, above) =
@@ -312,10 +302,7 @@ impl Batching {
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self.next(
-            self.period.sixteenths(if knob(9) > 0 { 16 / knob(9) } else { 8 }),
-            self.period_for_hops().linger(),
-        );
+        let at = self.next(self.period.sixteenths(8), self.period_for_hops().linger());
         *self.propose_at.get_or_insert(at)
     }
 

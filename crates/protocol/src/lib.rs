@@ -4,7 +4,6 @@
 pub mod batching;
 mod counters;
 mod fair_queue;
-pub mod knobs;
 pub mod ports;
 mod retry_hint;
 pub mod sizes;

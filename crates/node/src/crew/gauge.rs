@@ -180,10 +180,7 @@ impl Gauge {
         self.requests_per_s.store((requests / self.loads.len() as f64) as u32, Relaxed);
         self.has_many_requests.store(requests + few + crowd >= MANY_REQUESTS, Relaxed);
         let least = if self.has_crowd() { few / 4.0 } else { few };
-        self.has_crowd.store(
-            crowd > least.max(2.0 * requests) && meridian_engine::knobs::knob(19) == 0,
-            Relaxed,
-        );
+        self.has_crowd.store(crowd > least.max(2.0 * requests), Relaxed);
         let steady = self.steady_requests.swap(0, Relaxed) as f64 / seconds;
         self.is_steady.store(is_steady(self.is_steady.load(Relaxed), steady), Relaxed);
         self.is_ample.store(is_ample(self.is_ample.load(Relaxed), steady), Relaxed);

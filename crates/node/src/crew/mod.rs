@@ -20,7 +20,6 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
-use meridian_engine::knobs::knob;
 use meridian_time::Span;
 use meridian_timekeeper::Alarm;
 use meridian_timekeeper::precise::tighten_timers;
@@ -177,7 +176,7 @@ impl Crew {
         let mut ours: Vec<_> = locked.filter(|(seat, _)| is_ours(seat)).collect();
         let began = Instant::now();
         let mut now = began;
-        for _ in 0..PASSES as i64 + knob(14) {
+        for _ in 0..PASSES {
             for (seat, occupant) in &mut ours {
                 let Some(Occupant { work, due }) = occupant.as_mut() else { continue };
                 if seat.summoned.swap(false, SeqCst) || *due <= now {
@@ -273,8 +272,8 @@ impl Crew {
                 self.weigh(&mut planner, now - weighed_at, in_sockets);
                 (weighed_at, weighed_cpu, in_lanes) = (now, cpu, Duration::ZERO);
             }
-            period.set_uses_hands(if knob(7) > 0 { knob(7) > 1 } else { planner.uses_hands() });
-            if planner.uses_hands() || knob(7) > 1 {
+            period.set_uses_hands(planner.uses_hands());
+            if planner.uses_hands() {
                 due = due.min(weighed_at + WEIGHING);
             }
             if due <= now || self.is_summoned(SOCKETS) {
@@ -301,13 +300,6 @@ impl Crew {
     }
 
     fn follow(&self, plan: &[Worker]) {
-        let plan = match knob(7) {
-            1 => &[0, 0, 0, 0],
-            2 => &[0, 1, 1, 0],
-            3 => &[1, 2, 3, 4],
-            4 => &[1, 1, 1, 1],
-            _ => plan,
-        };
         self.seats.iter().zip(plan).for_each(|(seat, &worker)| self.assign(seat, worker));
     }
 

@@ -65,7 +65,6 @@ impl Work for Driver {
         self.read_in_bulk();
         lane.room_in_batch.store(0, SeqCst);
         let has_more = lane.inbox.collect(&mut self.mail);
-        let came = (self.mail.frames.index.len(), self.mail.inputs.len());
         // Rule 1 needs a reading taken after these requests and frames arrived.
         let (read_at, reading) = self.node.world.read(lanes.crew.gauge.load(self.me.lane.into()));
         let now = (read_at, reading.counter);
@@ -96,17 +95,6 @@ impl Work for Driver {
         effects.drain(..).for_each(|effect| self.perform(effect, rounds, turned));
         self.effects = effects;
         self.send(rounds, began);
-        meridian_engine::knobs::trace(
-            if self.has_replied { "turn-replied" } else { "turn" },
-            [
-                self.me.lane.into(),
-                began.elapsed().as_micros() as usize,
-                came.0,
-                came.1,
-                self.outgoing.len(),
-                self.batches.len(),
-            ],
-        );
         self.outgoing.drain(..).for_each(|sent| self.engine.recycle(sent.frame));
         if self.mail.status_wanted || self.turns == 0 {
             let (status, latencies) = (self.status(), self.callers.latencies);

@@ -36,7 +36,7 @@ struct State<B> {
 pub struct Frames {
     bytes: BytesMut,
     /// The sender and the length of each, and whether it came under a newer cluster file.
-    pub index: Vec<(Endpoint, u32, bool)>,
+    index: Vec<(Endpoint, u32, bool)>,
 }
 
 impl Frames {

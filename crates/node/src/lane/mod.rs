@@ -185,8 +185,8 @@ impl Lanes {
     /// can take, and share what piles up behind one that has stopped.
     fn only_front(&self) -> Option<usize> {
         let gauge = &self.crew.gauge;
-        let round_at = if gauge.has_crowd() || meridian_engine::knobs::knob(8) == 1 {
-            crate::pace::ORIGIN.elapsed().into()
+        let round_at = if gauge.has_crowd() {
+            self.period.now()
         } else {
             let is_worthwhile = !self.period.uses_hands() && gauge.has_many_requests();
             self.period.next_round().filter(|_| is_worthwhile)?

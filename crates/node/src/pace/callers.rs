@@ -110,7 +110,6 @@ pub fn spawn_for_callers(name: String, period: &SharedPeriod) -> std::io::Result
     period.0.bells.lock().push(bell.clone());
     let (own, state) = (bell.clone(), Mutex::new((Pacer::default(), Effort::default())));
     let rest = move || {
-        meridian_engine::knobs::trace("api-park", [0; 6]);
         let (pacer, effort) = &mut *state.lock();
         let now = super::ORIGIN.elapsed().into();
         match period.rounds_at(now).and_then(|it| effort.sleep(now, thread_cpu().into(), it)) {
@@ -118,10 +117,7 @@ pub fn spawn_for_callers(name: String, period: &SharedPeriod) -> std::io::Result
             None => pacer.rest(period.get().client_pace().to_duration()),
         }
     };
-    let wake = move || {
-        meridian_engine::knobs::trace("api-wake", [0; 6]);
-        *bell.state.lock() = Sleeper::default()
-    };
+    let wake = move || *bell.state.lock() = Sleeper::default();
     run_on_thread(name, Builder::new_current_thread().on_thread_park(rest).on_thread_unpark(wake))
 }
 

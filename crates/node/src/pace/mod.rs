@@ -29,7 +29,7 @@ const BURST: u32 = 16;
 /// Lanes differ by less than this on when a round starts.
 const ROUND_JITTER_NANOS: u64 = 20_000;
 
-pub static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// The period and the rounds that the node's lanes last had, for the threads that serve them all.
 #[derive(Clone, Default)]
@@ -110,9 +110,14 @@ impl SharedPeriod {
         Some(Rounds { until_next: Span::from_nanos(until.rem_euclid(between.as_nanos())), between })
     }
 
-    /// From a fixed origin, if the node keeps rounds.
+    /// From a fixed origin.
+    pub fn now(&self) -> Span {
+        ORIGIN.elapsed().into()
+    }
+
+    /// From the same, if the node keeps rounds.
     pub fn next_round(&self) -> Option<Span> {
-        let now = ORIGIN.elapsed().into();
+        let now = self.now();
         Some(now + self.rounds_at(now)?.until_next)
     }
 

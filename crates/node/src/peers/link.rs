@@ -221,7 +221,6 @@ impl Link {
             if bytes == 0 {
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up"));
             }
-            meridian_engine::knobs::trace("read", [self.peer.into(), bytes, 0, 0, 0, 0]);
             transport.counters.bytes_received.fetch_add(bytes as u64, Relaxed);
             let is_cut = transport.slot(self.peer).cut_from.load(Relaxed);
             let mut has_frames = bytes > RECEIPT.len();
@@ -283,10 +282,6 @@ impl Link {
             }
             writer.write_all(&bytes).await?;
             writer.flush().await?;
-            meridian_engine::knobs::trace(
-                "wrote",
-                [self.peer.into(), bytes.len(), written_at.elapsed().as_micros() as usize, 0, 0, 0],
-            );
             transport.counters.writes.fetch_add(1, Relaxed);
             transport.counters.bytes_sent.fetch_add(bytes.len() as u64, Relaxed);
             bytes.clear();

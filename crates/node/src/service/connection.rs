@@ -15,7 +15,6 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use futures_util::FutureExt;
-use meridian_engine::knobs::knob;
 use meridian_http2::{Event, Received, Server};
 use meridian_model::fetch_whole;
 use meridian_model::limits::{self, Limit};
@@ -55,9 +54,8 @@ pub async fn serve(api: Arc<Api>, socket: Socket, accepted: Accepted) {
     });
     if let Some(home) = home.await {
         home.spawn(std::future::poll_fn(move |context| {
-            if knob(17) & 2 == 0 {
-                fetch_whole(&*life);
-            }
+            fetch_whole(&*life);
+
             life.poll_unpin(context)
         }));
     }
@@ -89,9 +87,8 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
     let mut timer = pin!(sleep_until(connection.ping_at));
     let (mut watcher, mut exit) = (Waker::noop().clone(), pin!(node.is_about_to_exit()));
     std::future::poll_fn(|context| {
-        if knob(17) & 2 == 0 {
-            connection.fetch();
-        }
+        connection.fetch();
+
         // That is dear to ask for every call, and it wakes whoever asked it last.
         if place.is_stranger()
             || !place.is_open()
@@ -233,9 +230,9 @@ impl Connection {
         let mut state = self.calls.session.state.lock();
         // It is running, so its calls need not wake it.
         state.task = None;
-        if knob(17) & 1 == 0 {
-            state.http.fetch();
-        }
+
+        state.http.fetch();
+
         let (events, received) = (state.http.receive(bytes)?, state.http.received());
         drop(state);
         for event in &events {

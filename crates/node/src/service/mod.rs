@@ -95,7 +95,7 @@ pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Resul
     let acceptor = spawn_runtime("api-accept".into(), Default::default)?;
     let mark = |thread: &Handle| drop(thread.spawn(async { SERVES_CALLERS.set(true) }));
     let under_way = Arc::default();
-    let threads = node.lanes.count().max(2) + meridian_engine::knobs::knob(15) as usize;
+    let threads = node.lanes.count().max(2);
     let payers = (0..threads).map(|number| {
         let thread =
             spawn_for_callers(format!("api-{number}"), &node.lanes.period).inspect(mark)?;
@@ -156,9 +156,7 @@ impl Api {
         let connections = |thread: &&Arc<Handle>| Arc::strong_count(thread) - 1;
         let all: usize = threads.clone().map(|thread| connections(&thread)).sum();
         let least = self.meters.lanes.count().div_ceil(LANES_PER_API_THREAD);
-        let in_use = threads.take(least.max(
-            1 + all / (CONNECTIONS_PER_THREAD as i64 + meridian_engine::knobs::knob(16)) as usize,
-        ));
+        let in_use = threads.take(least.max(1 + all / CONNECTIONS_PER_THREAD));
         in_use.min_by_key(connections).expect("there is a thread").clone()
     }
 

@@ -224,9 +224,8 @@ impl Waiting {
         };
         match body {
             Ok(body) => respond.with(|http, id| {
-                if meridian_engine::knobs::knob(17) & 4 == 0 {
-                    http.fetch();
-                }
+                http.fetch();
+
                 http.send_headers(id, &HEADERS[..2 + usize::from(is_sick)], false);
                 http.send_data(id, self.charge.until_sent(body), Some(TRAILERS));
             }),

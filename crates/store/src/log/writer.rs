@@ -187,9 +187,7 @@ impl Scribe {
                 break;
             }
         }
-        meridian_engine::knobs::trace("sync", [0; 6]);
         tail.write()?;
-        meridian_engine::knobs::trace("synced", [0; 6]);
         for (persisted, number) in lanes.drain(..) {
             persisted(number);
         }
