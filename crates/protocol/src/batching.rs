@@ -3,7 +3,7 @@
 //!
 //! A transfer takes some eight hops, and each costs about the same whether it carries one request or
 //! a thousand. So requests wait once, for a multiple of the period in true time. Periods differ by
-//! powers of two, so the batches of all nodes meet, and share packets, entries and syncs.
+//! small factors, so the batches of all nodes meet, and share packets, entries and syncs.
 //!
 //! Under a steady load the node *keeps rounds*: every request waits for the next batch, however light the
 //! load is. Its other threads then know when they will be needed, and sleep in between.
@@ -24,7 +24,7 @@ const PERIOD_MAX: Span = Span::from_millis(24);
 const PERIOD_STEADY: Span = Span::from_millis(3);
 /// The same under an ample load. It is taken once the lanes are about to outgrow one thread.
 const PERIOD_AMPLE: Span = Span::from_millis(6);
-/// In one region it is this instead, which costs the same: so long a round no longer fits the caches, or one proposal.
+/// In one region it is this instead, which costs no more. See journal/quicker-rounds.md.
 const PERIOD_AMPLE_NEARBY: Span = Span::from_micros(4_500);
 /// From the first of these loads to the second, a round's hops grow from two thirds of their usual time to all of it.
 const LIGHT: std::ops::Range<Percent> = 40..60;
@@ -293,11 +293,9 @@ impl Batching {
         if self.period.0 != PERIOD_STEADY || !self.load.is_steady {
             return self.period;
         }
-        let (length, above) =
-            (LIGHT.len() as i64, self.load.node.clamp(LIGHT.start, LIGHT.end) - LIGHT.start);
-        Period(Span::from_nanos(
-            PERIOD_STEADY.as_nanos() * (2 * length + i64::from(above)) / (3 * length),
-        ))
+        let below = i64::from(LIGHT.end - self.load.node.clamp(LIGHT.start, LIGHT.end));
+        let saved = PERIOD_STEADY.as_nanos() / 3 * below / LIGHT.len() as i64;
+        Period(PERIOD_STEADY - Span::from_nanos(saved))
     }
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
@@ -407,8 +405,8 @@ mod tests {
     }
 
     #[test]
-    fn an_ample_load_doubles_its_rounds_when_it_fills_a_thread_and_until_it_has_fallen_well_below()
-    {
+    fn an_ample_load_lengthens_its_rounds_when_it_fills_a_thread_and_until_it_has_fallen_well_below()
+     {
         let micros = |is_ample| {
             let batching = &mut Batching::default();
             [80, 90, 60, 50].map(|node| {
@@ -416,7 +414,7 @@ mod tests {
                 batching.period.0.as_micros()
             })
         };
-        assert_eq!([true, false].map(micros), [[3_000, 6_000, 6_000, 3_000], [3_000; 4]]);
+        assert_eq!([true, false].map(micros), [[3_000, 4_500, 4_500, 3_000], [3_000; 4]]);
     }
 
     #[test]
@@ -531,6 +529,21 @@ mod tests {
             turn(batching, swept, Load::default());
             assert_eq!((batching.next_sweep() - batching.now).as_micros(), next - swept);
         }
+    }
+
+    #[test]
+    fn a_light_round_proposes_and_syncs_sooner_and_its_declines_are_in_time() {
+        let micros = |node| {
+            let batching = &mut Batching::default();
+            turn(batching, 30_100, Load { node, is_steady: true, ..BUSY });
+            batching.decline_waits();
+            assert_eq!(batching.decline_at, batching.propose_at);
+            [batching.wait(), batching.period_for_hops().sync_wait()].map(Span::as_micros)
+        };
+        assert_eq!(
+            [10, 40, 50, 70].map(micros),
+            [[650, 250], [650, 250], [837, 312], [1_025, 375]]
+        );
     }
 
     #[test]

@@ -55,7 +55,6 @@ pub async fn serve(api: Arc<Api>, socket: Socket, accepted: Accepted) {
     if let Some(home) = home.await {
         home.spawn(std::future::poll_fn(move |context| {
             fetch_whole(&*life);
-
             life.poll_unpin(context)
         }));
     }
@@ -88,7 +87,6 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
     let (mut watcher, mut exit) = (Waker::noop().clone(), pin!(node.is_about_to_exit()));
     std::future::poll_fn(|context| {
         connection.fetch();
-
         // That is dear to ask for every call, and it wakes whoever asked it last.
         if place.is_stranger()
             || !place.is_open()
@@ -230,9 +228,7 @@ impl Connection {
         let mut state = self.calls.session.state.lock();
         // It is running, so its calls need not wake it.
         state.task = None;
-
         state.http.fetch();
-
         let (events, received) = (state.http.receive(bytes)?, state.http.received());
         drop(state);
         for event in &events {

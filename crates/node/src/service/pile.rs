@@ -72,3 +72,26 @@ impl SmallPile {
         Submission::of_small(outlet.clone(), self.tags, self.requests).by(token)
     }
 }
+
+/// One of each, for requests that have been decoded one by one.
+#[derive(Clone, Default)]
+pub struct Piles(SmallPile, Pile);
+
+impl Piles {
+    /// At `most` so many will come before they are taken.
+    pub fn push(&mut self, tag: u64, request: Request, conditions: Conditions, most: usize) {
+        let Some(small) = SmallRequest::of(&request) else {
+            return self.1.push(tag, request, conditions);
+        };
+        if self.0.is_empty() {
+            self.0.reserve(most, 0);
+        }
+        self.0.push(tag, small, conditions);
+    }
+
+    pub fn take(&mut self, outlet: &Outlet, token: TokenId) -> impl Iterator<Item = Submission> {
+        let Self(small, others) = std::mem::take(self);
+        let small = (!small.is_empty()).then(|| small.into_submission(outlet, token));
+        small.into_iter().chain((!others.is_empty()).then(|| others.into_submission(outlet, token)))
+    }
+}

@@ -16,7 +16,7 @@ use bytes::BufMut;
 use meridian_api::{SICK_HEADER, pb};
 use meridian_http2::Field;
 use meridian_model::limits::{Metered, SUBMISSION_WEIGHT};
-use meridian_model::{Conditions, Failure, Refusal, Reply, Request, SmallRequest};
+use meridian_model::{Conditions, Failure, Refusal, Reply, Request};
 use meridian_time::Timestamp;
 use prost::Message;
 use slab::Slab;
@@ -30,10 +30,10 @@ use super::company::Company;
 use super::door::{self, Kind, Pass};
 use super::exchange::Mailbox;
 use super::ledger::{balances_reply, transfer_reply};
-use super::pile::{Pile, SmallPile};
+use super::pile::Piles;
 use super::session::Outgoing;
 use super::tell_if_sick;
-use crate::lane::{Lanes, Submission};
+use crate::lane::Lanes;
 use crate::port::{Charge, TokenId};
 
 /// The bytes of a call are decoded here only up to this many.
@@ -152,8 +152,7 @@ async fn serve(
     under_way: Arc<AtomicUsize>,
 ) {
     let (mut replies, mut waiting) = (Mailbox::new(), Slab::<Waiting>::new());
-    let (mut came, mut piles) =
-        (Vec::new(), vec![(SmallPile::default(), Pile::default()); lanes.count()]);
+    let (mut came, mut piles) = (Vec::new(), vec![Piles::default(); lanes.count()]);
     loop {
         tokio::select! {
             1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
@@ -166,26 +165,11 @@ async fn serve(
                     let own = came.drain(came.partition_point(|it| it.2.token < token)..);
                     let most = own.len();
                     for (Decoded { request, seen }, millis_left, call) in own {
-                        let (small, others) = &mut piles[lane_for(request.first_wallet())];
-                        let (tag, conditions) = (waiting.insert(call) as u64, Conditions { millis_left, seen });
-                        match SmallRequest::of(&request) {
-                            Some(request) => {
-                                if small.is_empty() {
-                                    small.reserve(most, 0);
-                                }
-                                small.push(tag, request, conditions)
-                            }
-                            None => others.push(tag, request, conditions),
-                        }
+                        let piles = &mut piles[lane_for(request.first_wallet())];
+                        piles.push(waiting.insert(call) as u64, request, Conditions { millis_left, seen }, most);
                     }
-                    for (lane, (small, others)) in piles.iter_mut().enumerate() {
-                        let submit = |it: Submission| lanes.submit(lane, it.among(arrivals));
-                        if !small.is_empty() {
-                            submit(std::mem::take(small).into_submission(&replies.outlet, token));
-                        }
-                        if !others.is_empty() {
-                            submit(std::mem::take(others).into_submission(&replies.outlet, token));
-                        }
+                    for (lane, piles) in piles.iter_mut().enumerate() {
+                        piles.take(&replies.outlet, token).for_each(|it| lanes.submit(lane, it.among(arrivals)));
                     }
                 }
             }
@@ -225,7 +209,6 @@ impl Waiting {
         match body {
             Ok(body) => respond.with(|http, id| {
                 http.fetch();
-
                 http.send_headers(id, &HEADERS[..2 + usize::from(is_sick)], false);
                 http.send_data(id, self.charge.until_sent(body), Some(TRAILERS));
             }),
