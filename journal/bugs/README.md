@@ -317,6 +317,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [resent-capture-paid-twice](resent-capture-paid-twice.md): a resent capture was paid twice after a write-off.
 - [lost-legs](lost-legs.md) †: after a write-off, lost legs stayed confirmed and lost refunds did not count.
 - [deposed-leaders-tail](deposed-leaders-tail.md) †: a write-off can commit a transfer that a lookup did not find.
+- [deposed-leaders-decline](deposed-leaders-decline.md): after a write-off, a transfer whose payee had been paid was called declined.
 - [read-only-beside-a-stopped-group](read-only-beside-a-stopped-group.md): a written-off group stays read-only beside a stopped one.
 - [draw-lost-in-two-groups](draw-lost-in-two-groups.md) †: a refund that two groups have lost does not count.
 - [statement-lost-references](statement-lost-references.md): a statement dropped the reference of a transfer that its payee had lost.
