@@ -3,6 +3,7 @@
 mod bursts;
 mod deadlines;
 mod dependency_cycles;
+mod deposed_survivors;
 mod disagreements;
 mod ended_holds;
 mod far_participant;
