@@ -34,6 +34,7 @@ func main() {
 	flag.Float64Var(&rates.Ballast, "ballast", 0, "unaffordable transfers of 1,000 legs a second, which are not recorded and fill the disks")
 	var beside extras
 	flag.BoolVar(&beside.outputs, "outputs", false, "also record a webhook, whose sink is killed again and again, and a closing export")
+	flag.BoolVar(&beside.seals, "seals", false, "also make seals throughout, and record some receipts at the end")
 	flag.StringVar(&beside.earlier, "after", "", "the record of the cluster that this one was restored from. Give it to check too")
 	flag.BoolVar(&load.RisingIDs, "rising-ids", false, "begin each transfer's id with the time")
 	flag.StringVar(&plan.Binary, "meridian", "meridian", "the binary, for faults")
@@ -67,8 +68,8 @@ func main() {
 }
 
 type extras struct {
-	outputs bool
-	earlier string
+	outputs, seals bool
+	earlier        string
 }
 
 // readEarlier leaves out what only the old cluster could continue: its consumers, and its last journal and postings.
@@ -111,6 +112,12 @@ func makeRecord(path, clusterFile string, rates load.Rates, plan faults.Plan, be
 			return err
 		}
 	}
+	var sealer *outputs.Sealer
+	if beside.seals {
+		if sealer, err = outputs.Seal(plan.Binary, cluster); err != nil {
+			return err
+		}
+	}
 	interrupted, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	loading, stop := context.WithCancel(context.Background())
 	go func() {
@@ -136,6 +143,11 @@ func makeRecord(path, clusterFile string, rates load.Rates, plan faults.Plan, be
 	}
 	if commands != nil {
 		if err := commands.Finish(); err != nil {
+			cluster.Broken("", "%v", err)
+		}
+	}
+	if sealer != nil {
+		if err := sealer.Finish(traffic.Sample()); err != nil {
 			cluster.Broken("", "%v", err)
 		}
 	}

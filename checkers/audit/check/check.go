@@ -54,6 +54,7 @@ const (
 	Finds         Rule = "a search finds just the operations with its key, in order"
 	Details       Rule = "a line's details and a lookup's remainder are the replay's"
 	Outputs       Rule = "a webhook and an export have the journal's rows, in order"
+	Receipts      Rule = "a receipt proves what callers were told"
 	TurnedAway    Rule = "just the wrong requests are invalid or denied"
 	Serves        Rule = "a majority serves while a fault lasts"
 	Pauses        Rule = "one sick node or link costs only a pause"
@@ -65,7 +66,7 @@ const (
 
 var rules = []Rule{Durable, ReadsInclude, Ordered, NotEarly, NotLate, Whole, WholeLong, WholeTerms, InDoubt, RightSnapshot, Honest,
 	Once, Asked, Limit, Caps, Freezes, Bounds, Exceeds, Posts, Justified, Conserved, Conflicts, Lookups, FinalNo,
-	FeedOnce, FeedOrder, Watermarks, NowTrue, NowPast, Opening, Names, Finds, Details, Outputs, TurnedAway, Serves, Pauses, Truthful, Minority, HalfApplied, Recovers}
+	FeedOnce, FeedOrder, Watermarks, NowTrue, NowPast, Opening, Names, Finds, Details, Outputs, Receipts, TurnedAway, Serves, Pauses, Truthful, Minority, HalfApplied, Recovers}
 
 type tally struct {
 	checked, broken int
@@ -143,6 +144,7 @@ func Check(events []*record.Event) Report {
 	c.truth = newTruth(events)
 	c.truth.tally(requests, c.reached)
 	c.confirmed = newHighWater(requests)
+	c.reached["ms was the longest time without a confirmation"] = uint64(c.confirmed.longestGap() / 1e6)
 	if loss != nil {
 		c.afterLoss(loss, closing, requests)
 		return c.Report
@@ -156,6 +158,7 @@ func Check(events []*record.Event) Report {
 	}
 	c.searches(requests)
 	c.outputs(requests)
+	c.receipts(requests, false)
 	c.audits(requests)
 	c.existence()
 	for _, f := range feeds {

@@ -147,6 +147,13 @@ func newHighWater(requests []*record.Event) (h highWater) {
 	return h
 }
 
+func (h highWater) longestGap() (longest int64) {
+	for i := 1; i < len(h); i++ {
+		longest = max(longest, h[i].end-h[i-1].end)
+	}
+	return longest
+}
+
 func (h highWater) before(moment int64) int64 {
 	if n := sort.Search(len(h), func(i int) bool { return h[i].end >= moment }); n > 0 {
 		return h[n-1].ts

@@ -65,6 +65,7 @@ func (c *checker) afterLoss(loss, closing *record.Event, requests []*record.Even
 	c.feedsAfterLoss(requests, journal)
 	c.rulesAfterLoss(loss, closing, requests)
 	c.namesAfterLoss(loss, requests)
+	c.receipts(requests, true)
 	for _, e := range requests {
 		if e.Op == record.OpFind && e.Result == record.OK && loss.End < e.Start {
 			c.foundCommits(e)

@@ -52,3 +52,21 @@ func (c *checker) sameRows(e *record.Event, got, want []record.Commit) {
 		}
 	}
 }
+
+// receipts wants each to give what callers were told. After a loss it judges only proofs of absence.
+func (c *checker) receipts(requests []*record.Event, isLossy bool) {
+	for _, e := range requests {
+		if e.Op != record.OpReceipt {
+			continue
+		}
+		s := c.story(e.Transfer.Identity)
+		answers := slices.Concat(s.tries, s.lookups, s.fed)
+		if e.Result == record.Nothing {
+			c.require(Receipts, s.outcome == nil && !slices.ContainsFunc(answers, func(told *record.Event) bool {
+				return told.Result == record.Confirmed && e.Earliest < told.TS && told.TS <= e.Latest
+			}), e, answers)
+		} else if !isLossy {
+			c.require(Receipts, s.outcome != nil && s.outcome.Result == e.Result && s.outcome.TS == e.TS, e, s.outcome)
+		}
+	}
+}

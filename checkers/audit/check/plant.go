@@ -81,7 +81,7 @@ func plants(events []*record.Event) []plant {
 		{Whole, "a balance is off by one", strong, func(e *record.Event) { e.Balances = bump(e.Balances) }},
 		{WholeLong, "a statement skips a line", func(e *record.Event) bool { return len(e.Lines) > 1 },
 			func(e *record.Event) { e.Lines, e.Count = e.Lines[1:], e.Count-1 }},
-		{WholeLong, "a journal cut short says that it ended", func(e *record.Event) bool { return len(e.Commits) > 1 && e.Result == record.OK },
+		{WholeLong, "a journal cut short says that it ended", func(e *record.Event) bool { return is(record.OpJournal, record.OK)(e) && len(e.Commits) > 1 },
 			func(e *record.Event) { e.Commits, e.Count = e.Commits[:1], 1 }},
 		{RightSnapshot, "a stale read is 1 ns too old", exact(func(e *record.Event) bool { return read(e) && e.At == record.Stale }),
 			func(e *record.Event) { e.Nanos = e.Start - e.TS - 1 }},
@@ -123,7 +123,7 @@ func plants(events []*record.Event) []plant {
 }
 
 // Plant shows that every rule can fail, and says whether each falsehood was caught. The record must
-// have the episodes too-uncertain, long-partition, reference-killed and sources-step, and -outputs.
+// have the episodes too-uncertain, long-partition, reference-killed and sources-step, -outputs and -seals.
 // It must not already break the rules.
 func Plant(events []*record.Event, out io.Writer) bool {
 	clean := Check(events)

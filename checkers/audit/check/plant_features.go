@@ -42,6 +42,7 @@ func featurePlants(closing, lone func(*record.Event) bool) []plant {
 			func(e *record.Event) { e.Details = slices.Clone(e.Details); e.Details[0].HeldChange++ }},
 		{Details, "a remainder has captured too much", func(e *record.Event) bool { return e.Remainder != nil && e.Remainder.State == "CAPTURED" },
 			func(e *record.Event) { more := *e.Remainder; more.Captured++; e.Remainder = &more }},
+		{Receipts, "a payment is proved absent", is(record.OpReceipt, record.Confirmed), func(e *record.Event) { e.Result = record.Nothing }},
 		skipping("a webhook skips a commit", record.OpWebhook),
 		skipping("an export skips a commit", record.OpExport),
 	}

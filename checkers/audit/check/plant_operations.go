@@ -78,7 +78,7 @@ func operationPlants(closing, lone func(*record.Event) bool) []plant {
 func feedPlants() []plant {
 	// with puts other items in the place of the first that fits.
 	with := func(rule Rule, what string, fits func(record.Item) bool, others func(record.Item) []record.Item) plant {
-		return plant{rule, what, func(e *record.Event) bool { return slices.ContainsFunc(e.Items, fits) }, func(e *record.Event) {
+		return plant{rule, what, func(e *record.Event) bool { return e.Op == record.OpFeed && slices.ContainsFunc(e.Items, fits) }, func(e *record.Event) {
 			i := slices.IndexFunc(e.Items, fits)
 			e.Items = slices.Concat(e.Items[:i], others(e.Items[i]), e.Items[i+1:])
 		}}

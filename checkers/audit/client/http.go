@@ -42,7 +42,7 @@ func (c call) overHTTP(path string, request, reply proto.Message) bool {
 	method, body := http.MethodPost, []byte(nil)
 	if lookup, is := request.(*pb.LookupRequest); is {
 		method = http.MethodGet
-		path += fmt.Sprintf("/%d/operations/%s?seen=%d&with_remainder=%t", lookup.Owner, decimal(lookup.Id), lookup.Seen, lookup.WithRemainder)
+		path += fmt.Sprintf("/%d/operations/%s?seen=%d&with_remainder=%t", lookup.Owner, Decimal(lookup.Id.High, lookup.Id.Low), lookup.Seen, lookup.WithRemainder)
 	} else {
 		body, _ = json.Marshal(toJSON(request.ProtoReflect()))
 	}
@@ -88,10 +88,10 @@ func (c call) overHTTP(path string, request, reply proto.Message) bool {
 	return reply != proto.Message(failure)
 }
 
-// decimal puts a 0 in front, without which 32 digits could be a UUID.
-func decimal(id *pb.TransferId) string {
-	high := new(big.Int).Lsh(new(big.Int).SetUint64(id.High), 64)
-	return "0" + high.Add(high, new(big.Int).SetUint64(id.Low)).String()
+// Decimal puts a 0 in front, without which 32 digits could be a UUID.
+func Decimal(high, low uint64) string {
+	whole := new(big.Int).Lsh(new(big.Int).SetUint64(high), 64)
+	return "0" + whole.Add(whole, new(big.Int).SetUint64(low)).String()
 }
 
 // Halves splits an id that is written as a number, or in base 16.
@@ -110,7 +110,7 @@ func word(enum protoreflect.EnumDescriptor, number protoreflect.EnumNumber) stri
 func toJSON(message protoreflect.Message) any {
 	switch m := message.Interface().(type) {
 	case *pb.TransferId:
-		return decimal(m)
+		return Decimal(m.High, m.Low)
 	case *pb.ReadAt:
 		return []string{"strong", fmt.Sprint(m.Nanos), fmt.Sprint("stale:", m.Nanos), "unblocked", "leased"}[m.Kind]
 	}

@@ -28,6 +28,7 @@ type intent struct {
 	*record.Transfer
 	aimed                             bool // Most of its tries go to the leader of its owner.
 	doubted, declined, refused, final atomic.Bool
+	halfApplied                       atomic.Bool
 	orphaned                          atomic.Bool // Its last try found no hold or original.
 }
 
@@ -282,6 +283,7 @@ func (l *Load) try(i *intent, streamed bool, retries int) {
 			i.doubted.Store(true)
 			if e.IsHalfApplied() && l.Lossy.Load() {
 				i.final.Store(true)
+				i.halfApplied.Store(true)
 				l.send(record.Event{Op: record.OpLookup, Transfer: i.Transfer}, false, nil)
 			}
 		default:

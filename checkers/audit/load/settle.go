@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -115,4 +116,17 @@ func (l *Load) insist(request record.Event, only *client.Node) (*record.Event, e
 			return nil, fmt.Errorf("%s on %s is still %s: %s", e.Op, e.Node, e.Result, e.Detail)
 		}
 	}
+}
+
+// Sample gives up to 40 identities of each kind: without an outcome, half applied, and the rest.
+func (l *Load) Sample() (all []record.Identity) {
+	counts := map[[2]bool]int{}
+	for _, n := range rand.Perm(len(l.intents)) {
+		i := l.intents[n]
+		kind := [2]bool{i.final.Load(), i.halfApplied.Load()}
+		if counts[kind]++; counts[kind] <= 40 {
+			all = append(all, i.Identity)
+		}
+	}
+	return all
 }

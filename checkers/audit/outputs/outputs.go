@@ -1,4 +1,4 @@
-// Package outputs records what the commands give to other systems: a webhook's events, and an export.
+// Package outputs records what the commands give to other systems: a webhook's events, an export, and receipts.
 package outputs
 
 import (
@@ -32,9 +32,13 @@ import (
 
 const patience = 2 * time.Minute
 
-type Commands struct {
+type commands struct {
 	binary  string
 	cluster *client.Cluster
+}
+
+type Commands struct {
+	commands
 	secret  string
 	sink    []string // Its arguments.
 	stop    func()
@@ -52,7 +56,7 @@ func Start(binary string, cluster *client.Cluster) (*Commands, error) {
 		return nil, err
 	}
 	files := filepath.Join(filepath.Dir(cluster.Path), "webhook")
-	c := &Commands{binary: binary, cluster: cluster, secret: rand.Text() + rand.Text(), stopped: make(chan struct{}), cursors: map[string]bool{},
+	c := &Commands{commands: commands{binary, cluster}, secret: rand.Text() + rand.Text(), stopped: make(chan struct{}), cursors: map[string]bool{},
 		sink: []string{"feed", "--to", "http://" + listener.Addr().String(), "--secret-file", files + ".secret", "--cursor-file", files + ".cursor"}}
 	if err := os.WriteFile(files+".secret", []byte(base64.StdEncoding.EncodeToString([]byte(c.secret))), 0o600); err != nil {
 		return nil, err
@@ -74,7 +78,7 @@ func Start(binary string, cluster *client.Cluster) (*Commands, error) {
 	return c, nil
 }
 
-func (c *Commands) run(ctx context.Context, args ...string) ([]byte, error) {
+func (c commands) run(ctx context.Context, args ...string) ([]byte, error) {
 	var complaint bytes.Buffer
 	command := exec.CommandContext(ctx, c.binary, slices.Concat(args, []string{"--cluster", c.cluster.Path})...)
 	command.Stderr = &complaint

@@ -36,6 +36,7 @@ const (
 	OpNames     Op = "names"   // All pages.
 	OpWebhook   Op = "webhook" // The events of one delivery that had not come before. Count numbers them.
 	OpExport    Op = "export"  // The rows, in Commits.
+	OpReceipt   Op = "receipt" // One that finds nothing proves so above Earliest and up to Latest.
 	// The rest are not requests.
 	OpFault     Op = "fault"     // Detail names an episode.
 	OpUncertain Op = "uncertain" // Node's error bound was over 10 ms from Start to End.
