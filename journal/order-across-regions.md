@@ -17,3 +17,4 @@ Both ways were built, and timed in the simulator on nine nodes in three regions 
 - Masters' far samples would show whether a step has arrived. They are 60 ms wide. Offsets are exact, so the masters compare those.
 - Offsets within 2 ms are the same step, and the cover hides the difference. A counter at the edge of its drift leaves the cover no reach at one end, so seeds misordered by microseconds. The tolerance is now about 1 ms, and each cover adds its share of it.
 - The masters' covers make the node's own needless. When all of a region's masters are told the same small lie, which is how a step used to be imitated, only the node's own recent agreements keep order. It keeps them.
+  It first dropped them whenever the masters contradicted it, so a lie of 30 ms misordered on real processes, where 0.4.0 did not. It now drops them only if they are over 40 ms off.

@@ -324,7 +324,11 @@ impl Client {
                 self.adopt(interval, now);
             }
             // Two sound intervals would both hold true time, so an assumption has failed.
-            Agreement::Within(_) | Agreement::Impossible => self.resync(now),
+            Agreement::Within(_) | Agreement::Impossible => {
+                let recent = std::mem::take(&mut self.recent);
+                self.resync(now);
+                self.recent = recent;
+            }
         }
     }
 
@@ -355,8 +359,9 @@ impl Client {
     fn adopt(&mut self, mut interval: Interval, now: Monotonic) {
         let (cover, outlived) = self.freshest_cover(interval, now);
         let mut expires = self.first_asked(NEVER) + SAMPLE_LIFE;
-        if self.read(now).is_err() {
-            // A jump of the counter may hide in an agreement that is too wide to serve.
+        let earlier = self.recent.around(interval, NEVER, now);
+        if self.read(now).is_err() && earlier.width() > interval.width() + UNSEEN_MAX {
+            // The counter may have jumped. If it is the masters, messages between the nodes show so large a jump.
             self.recent = Recent::default();
         }
         if let Some((last, reading)) = self.agreed.zip(self.read(now).ok())

@@ -153,3 +153,17 @@ fn a_liar_counts_for_no_more_than_eight_polls() -> Ending {
     assert!(play(Some(Mistake::OldSamples)).is_err_and(|it| it.check == Check::Clock));
     play(None)
 }
+
+/// That is beyond the assumptions, but it is how a step of the sources looked to a node of release 0.4.0.
+#[test]
+fn regions_whose_masters_all_turn_to_one_small_lie_keep_order() -> Ending {
+    for by in [-30, -3, 3, 30] {
+        let mut run = begin(2, true, None)?;
+        let lie = meridian_clock::Fault::Lie(meridian_clock::Lie::Offset(millis(by)));
+        for hosts in [0..5, 5..10] {
+            hosts.for_each(|host| run.masters.inject(host, lie));
+            run.run_for(secs(2))?;
+        }
+    }
+    Ok(())
+}
