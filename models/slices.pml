@@ -4,6 +4,7 @@
  * Two transfers name the wallet, and commit at any timestamp at or above their stamps. The leader raises its floor and
  * extends its lease at any moment. It may be deposed without hearing of it, and a successor then stamps above the lease
  * and above the log. `strong.pml` has where a read must move up to, so here it reads at any timestamp.
+ * While the answer waits for its confirmation, the leader may work out its end again.
  *
  * Checked: no transfer ever commits above the timestamp of the answer and at or below the end that the answer names.
  */
@@ -66,6 +67,13 @@ end:
         until = (ceiling > from -> from : until);
 #endif
         skip }
+#ifdef EXTENDS_PAST_A_POSTING
+    :: atomic { has_answered -> until = max(until, min(min(floor, readable), oldest_claim - 1)) }
+#elif defined(EXTENDS_PAST_A_CLAIM)
+    :: atomic { has_answered && ceiling <= from -> until = max(until, min(floor, readable)) }
+#else
+    :: atomic { has_answered && ceiling <= from -> until = max(until, min(min(floor, readable), oldest_claim - 1)) }
+#endif
     :: assert(!has_answered || !is_within(0) && !is_within(1))
 #ifdef REACH
     :: assert(!(has_answered && until > from + 1 && stage[0] == posted && stage[1] == elsewhere))
