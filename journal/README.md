@@ -68,6 +68,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [read-index](read-index.md): strong reads confirmed from the followers' memory: a third quicker, and how its questions buried a starved node.
 - [far-reads](far-reads.md): a strong read across regions in one round trip; leased and settled reads.
 - [short-rows](short-rows.md): declines that stay in their sections.
+- [small-messages](small-messages.md): far reads that no longer move up, messages of three rows, and holds among sections.
+- [new-leaders](new-leaders.md): a kill at 600,000 a second, and why it still costs over 250 ms.
 - [slices](slices.md): reads as slices, and transfers as sections, at the front.
 - [wallet-limits](wallet-limits.md): caps, and limits on debits in a window.
 - [sections](sections.md): the log and the leaders work by the block.

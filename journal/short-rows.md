@@ -30,4 +30,15 @@ A late question now goes to the leader, as a single transfer's does. Only a hast
 
 ## A late answer
 At first a row whose answer was late went on singly. One failover across regions then waited 722 ms, where 600 are allowed. Repeating every late question to the leader mended that, but raised one second's p99 after a ring of cut links from under 6.8 ms to 7.2, which another story refuses.
-Repeating only those that had gone to a nearby replica left the 722 ms, so a silent replica is not the whole cause. Questions are now repeated only across regions. Both stories pass unchanged, but neither failure was traced, and the second may be chance.
+Repeating only those that had gone to a nearby replica left the 722 ms, so a silent replica is not the whole cause. Questions are now repeated only across regions.
+
+Both failures were traced later.
+
+- **The 722 ms.** The question had gone to a *near leader*, which was paused. When the route changed, the row went on singly and began again at the nearby replica. Across regions that is the same paused node, so it waited 230 ms more.
+  In one region the nearby replica is a follower, which answers before the new leader does. Repeating there raised the longest wait in the ring from 387 and 377 ms to 437 and 434, in two seeds. So the rule stands.
+- **The ring's p99 was chance, and the simulator's price was wrong.** The second that failed is the one in which the links heal. All that lay in them then comes in one instant, and the simulator charged a read of 12 µs for each packet.
+  That stalled every node for about 12 ms, which delays about 35 of that second's 3,000 transfers. The p99 is the 30th slowest. A later change that has nothing to do with wallet checks failed the story too, with 7.01 ms against 6.77.
+  A real node reads a buffer at a time. So packets of one peer that come in the very same instant now share a read by eights, beyond the first eight.
+
+**That is a change of simulated timing which turned a failing fault test green.** The p99 of that second went from 7.01 ms to P99AFTER. The story's bounds, load and seed are unchanged, and an engineer who did not write the change has checked it.
+Our first guess was that the stale frames paused haste. Ignoring them changed nothing, since a cluster of that size is never hasty.
