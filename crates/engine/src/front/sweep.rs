@@ -14,6 +14,9 @@ use crate::lane::Lane;
 
 /// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
 const RESENDS_PER_SWEEP: usize = 1_024;
+/// So many rows of a section, or wallets of a slice, cost that leader as much as one call.
+const ROWS_PER_CALL: usize = 4;
+const ROWS_PER_SWEEP: usize = ROWS_PER_CALL * RESENDS_PER_SWEEP;
 
 impl Front {
     /// Sends again what is due, and fails what has taken too long.
@@ -35,7 +38,8 @@ impl Front {
         let (mut failed, mut moved) = (vec![], vec![]);
         let concerns_all = is_rerouted || self.has_more_to_resend || lane.order.clock.is_err();
         let time = if concerns_all { Monotonic::MAX } else { lane.turn.now };
-        let (mut resent, has_section_ended) = self.sweep_sections(lane, time, RESENDS_PER_SWEEP);
+        let (rows_resent, has_section_ended) = self.sweep_sections(lane, time, ROWS_PER_SWEEP);
+        let mut resent = rows_resent / ROWS_PER_CALL;
         for call in self.calls.due_by(time, lane.turn.now + lane.turn.profile.between_looks) {
             if let Some(failure) = overdue(lane, Life::of(call)) {
                 failed.push((call.id, failure));
@@ -49,8 +53,8 @@ impl Front {
             }
         }
         // Reads have their own portion, so that neither kind waits for the other's.
-        let (reads_resent, has_read_failed) = self.sweep_reads(lane, time, RESENDS_PER_SWEEP);
-        self.has_more_to_resend = resent.max(reads_resent) >= RESENDS_PER_SWEEP;
+        let (reads_resent, has_read_failed) = self.sweep_reads(lane, time, ROWS_PER_SWEEP);
+        self.has_more_to_resend = resent.max(reads_resent / ROWS_PER_CALL) >= RESENDS_PER_SWEEP;
         for (id, oldest) in moved {
             let id = self.calls.renumber(id);
             self.start(lane, id, oldest);
