@@ -1,6 +1,7 @@
 //! Hints to the processor's cache. They change nothing but speed.
 
 use std::cell::Cell;
+use std::mem::MaybeUninit;
 
 const GATHERED_MAX: usize = 256;
 
@@ -63,14 +64,17 @@ pub fn prefetch<T>(value: &T) {
 #[inline(always)]
 pub fn fetch_each<'a, T: 'a>(values: impl Iterator<Item = &'a T>) {
     const { assert!(size_of::<T>() > 0) };
-    let load_all = |addresses: &[*const u8]| {
-        addresses.iter().for_each(|&it| fetch(it));
-        // SAFETY: each is the first byte of a value that is borrowed for longer than this call.
-        addresses.iter().for_each(|&it| unsafe { load(it) });
+    // Most calls have a few values, and would spend longer in clearing the list than in using it.
+    let (mut addresses, mut count) = ([MaybeUninit::<*const u8>::uninit(); 64], 0);
+    let load_all = |written: &[MaybeUninit<*const u8>]| {
+        // SAFETY: each has been written, and is the first byte of a value that is borrowed for longer than this call.
+        unsafe {
+            written.iter().for_each(|it| fetch(it.assume_init()));
+            written.iter().for_each(|it| load(it.assume_init()));
+        }
     };
-    let (mut addresses, mut count) = ([std::ptr::null(); 64], 0);
     for value in values {
-        addresses[count % addresses.len()] = std::ptr::from_ref(value).cast();
+        addresses[count % addresses.len()].write(std::ptr::from_ref(value).cast());
         count += 1;
         if count % addresses.len() == 0 {
             load_all(&addresses);

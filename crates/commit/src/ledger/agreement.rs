@@ -273,7 +273,7 @@ impl Agreement {
     /// Before so many commits, which would otherwise miss the cache at each peer's, one after another.
     #[inline]
     pub(super) fn fetch_sums(&self, commits: usize) {
-        if 2 * commits >= self.pairs.len() {
+        if (super::MANY_PEERS..=2 * commits).contains(&self.pairs.len()) {
             meridian_model::fetch_each(self.pairs.values());
         }
     }

@@ -63,6 +63,9 @@ pub use rides::DependencyState;
 use rides::Rides;
 pub(crate) use ring::Ring;
 
+/// With fewer, a table that has a row for each costs few misses.
+const MANY_PEERS: usize = 16;
+
 const MALFORMED: Flaw = "an entry of its log cannot be decoded";
 const FLIPPED: Flaw = "a bit has flipped in its memory";
 const BEGUN_TWICE: Flaw = "its log begins an attempt twice";

@@ -16,7 +16,7 @@ use meridian_protocol::wire::AttemptId;
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
 
-use super::{Flaw, SectionHead};
+use super::{Flaw, MANY_PEERS, SectionHead};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum VoteState {
@@ -128,7 +128,7 @@ impl ParticipantVotes {
     /// Before an entry of so many bytes. A small section takes about 64.
     #[inline]
     pub(super) fn fetch_ranges(&self, bytes: usize) {
-        if bytes >= 32 * self.ranges.len() {
+        if (MANY_PEERS..=bytes / 32).contains(&self.ranges.len()) {
             meridian_model::fetch_each(self.ranges.values());
         }
     }

@@ -315,7 +315,8 @@ impl OwnSections {
         let OwnSection { sequence, lists: Lists { states, shares, parties, .. }, .. } =
             &self.open[at];
         let state_of = |it: &Stamped| states.get(it.sequence.wrapping_sub(*sequence) as usize);
-        for state in votes.iter().take(FEW_ROWS).filter_map(state_of) {
+        let few = if votes.len() <= FEW_ROWS { votes } else { &[] };
+        for state in few.iter().filter_map(state_of) {
             let shares = || shares.get(state.shares()).unwrap_or_default();
             match step {
                 0 => prefetch_whole(state),
