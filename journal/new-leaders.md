@@ -40,7 +40,8 @@ These are single simulated runs at 400,000/s with 18 groups, with the changes ab
 | All that, and windows of half the size | 282 | 291 |
 
 Going to the head delays the requests that have stood there for just as long. That design is the commit "engine: let requests that waited at a lost node go first", and the next commit takes it out.
-Sending the new leader 16,384 rows in each sweep, and not 1,024, changed the wait by under 10 ms.
+Sending the new leader 16,384 rows in each sweep, and not 1,024, changed the wait by under 10 ms there, where the lanes are the limit.
+A real lane takes packed rows much faster, and by our count 8,000 of them could wait 80 ms for their portions. So the portion is now 4,096 packed rows. **That came after the runs above, and was not timed.**
 
 ## What stands in the way
 **The promise is still missed, by 23 to 68 ms.** In the simulator new leaders serve after 140 ms, and a round then takes 20 to 35 ms, since they start with all the backlog.

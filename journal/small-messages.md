@@ -33,7 +33,7 @@ A message of three rows waits for four or five misses, one after another: the se
 - A large entry first reads through the tables that have a row for each peer. Its sections are fetched 32 at a time, where only the first 32 had been.
 - A follower that votes for its leader takes a section's stamps from the section. To recall them had filed every vote by its owner.
 
-These were timed only with the far reads, in the table above.
+These were timed only with the far reads, in the table above. With three nodes and twelve groups the meter counts about 1% more instructions for them.
 
 ## Holds
 - **Single Prepares had rings with a place of 128 bytes for every number,** and sections now take most numbers. So each scan walked over cold, vacant places, and at under one in four the items fell into a B-tree.
