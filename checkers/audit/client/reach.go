@@ -11,7 +11,7 @@ import (
 )
 
 // The counters that show whether the load got to the paths that a light one never takes.
-var rarePaths = []string{"handovers", "handovers_abandoned", "messages_kept", "elections", "book_checkpoints", "book_merges", "book_screens", "book_unions", "log_written_bytes",
+var rarePaths = []string{"handovers", "handovers_abandoned", "messages_kept", "elections", "book_checkpoints", "book_merges", "sections_resent", "book_screens", "book_unions", "log_written_bytes",
 	"paged_in", "installs", "credits_yielded", "contended_votes", "reads_blocked", "peer_frames_relayed",
 	"votes_from_followers", "results_ahead", "hasty", "hasty_returned", "hasty_refused", "rides", "rides_void", "past_declines", "hopes_met",
 	"careful_attempts", "attempts_inherited", "fell_sick", "reads_shared", "reads_moved_back", "shed_for_delay", "debits_parked",
