@@ -136,7 +136,7 @@ type highWater []struct{ end, ts int64 }
 
 func newHighWater(requests []*record.Event) (h highWater) {
 	for _, e := range requests {
-		if e.Result == record.Confirmed {
+		if e.Result == record.Confirmed && e.Op != record.OpReceipt {
 			h = append(h, struct{ end, ts int64 }{e.End, e.TS})
 		}
 	}
