@@ -6,7 +6,7 @@ mod recent;
 use std::ffi::c_long;
 use std::time::Duration;
 
-use meridian_node::resident_bytes;
+use meridian_node::{resident_bytes, stir};
 use mimalloc::sys;
 use rustix::mm::{Advice, madvise};
 
@@ -18,6 +18,9 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// How far a node may grow beyond the most that it has needed, before its freed memory is given back.
 const SPARE_BYTES: u64 = 64 << 20;
 const WATCH_PERIOD: Duration = Duration::from_millis(20);
+/// The same once the node has long had no calls and has not grown.
+const IDLE_PERIOD: Duration = Duration::from_secs(1);
+const LOOKS_BEFORE_IDLE: u32 = 10;
 
 /// Nodes allocate on one thread and free on another, which the system allocator does slowly.
 #[global_allocator]
@@ -39,9 +42,16 @@ pub fn keep_freed_memory() {
 pub fn watch_growth() -> std::io::Result<()> {
     let mut ceiling = resident_bytes() + SPARE_BYTES;
     let watch = move || {
+        let (mut before, mut quiet_looks) = (0, 0_u32);
         loop {
             std::thread::sleep(WATCH_PERIOD);
-            if resident_bytes() > ceiling {
+            let patience =
+                if quiet_looks < LOOKS_BEFORE_IDLE { Duration::ZERO } else { IDLE_PERIOD };
+            let (has_calls, resident) = (stir::CALLERS.wait(patience), resident_bytes());
+            let has_grown =
+                resident > std::mem::replace(&mut before, resident) + HUGE_PAGE_BYTES as u64;
+            quiet_looks = if has_calls || has_grown { 0 } else { quiet_looks.saturating_add(1) };
+            if resident > ceiling {
                 // SAFETY: any thread may call it, and it touches only memory that is free.
                 unsafe { sys::mi_arenas_purge() };
                 ceiling = ceiling.max(resident_bytes() + SPARE_BYTES);

@@ -38,6 +38,7 @@ pub mod rig;
 mod service;
 mod spread;
 mod start;
+pub mod stir;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};

@@ -117,7 +117,10 @@ pub fn spawn_for_callers(name: String, period: &SharedPeriod) -> std::io::Result
             None => pacer.rest(period.get().client_pace().to_duration()),
         }
     };
-    let wake = move || *bell.state.lock() = Sleeper::default();
+    let wake = move || {
+        crate::stir::CALLERS.stir();
+        *bell.state.lock() = Sleeper::default();
+    };
     run_on_thread(name, Builder::new_current_thread().on_thread_park(rest).on_thread_unpark(wake))
 }
 

@@ -58,6 +58,7 @@ impl Gate {
     where
         B: Body<Data = Bytes, Error: Into<tonic::codegen::StdError>> + Send + 'static,
     {
+        crate::stir::CALLERS.stir();
         let (api, place) = (&self.api, &self.place);
         let span = match rules.is_command() {
             true => tracing::error_span!("command", token = permit.name, from = %place.address),
