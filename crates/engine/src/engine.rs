@@ -477,7 +477,7 @@ impl<D: Disk> Engine<D> {
         let lane = &mut self.lane;
         let ticks = lane.turn.now >= lane.turn.tick_at;
         if ticks {
-            lane.turn.tick_at = lane.turn.batching.next_tick();
+            lane.turn.tick_at = lane.turn.now + timing::TICK;
             lane.replication.watch_reads(&lane.turn, self.paging.oldest().map(|it| it.0));
             self.groups.tick(lane);
             for peer in std::mem::take(&mut lane.peers.links.peers_missing_frames) {

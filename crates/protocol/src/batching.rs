@@ -15,7 +15,7 @@ use meridian_model::Topology;
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
 use crate::ports::{Load, Percent, Ride};
-use crate::timing::{SWEEP, TICK};
+use crate::timing::SWEEP;
 
 /// The shortest period but zero. Below it, the timers would cost more than the batches save.
 const PERIOD_MIN: Span = Span::from_micros(750);
@@ -61,8 +61,6 @@ const WITHHELD_USUAL: Percent = 25;
 const WITHHELD_STEP: i64 = 10;
 /// The least time for which a payment waits for money that may be a hop behind it.
 const DECLINE_WAIT: Span = Span::from_millis(1);
-/// A tick comes at most this much early, so as to meet the others.
-const TICK_SLEW: Span = Span::from_millis(2);
 
 /// How often batches start. At zero nothing waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -329,16 +327,6 @@ impl Batching {
         if at - self.now < PERIOD_MIN { at + SWEEP } else { at }
     }
 
-    /// Ticks drift towards the multiples of true time, where all lanes and nodes share their wake-ups and packets.
-    /// None is ever late, since a heartbeat may hang on it.
-    pub fn next_tick(&self) -> Monotonic {
-        match self.next(TICK, Span::ZERO) - self.now {
-            // It woke a moment early.
-            until if until < PERIOD_MIN => self.now + TICK,
-            until => self.now + until.max(TICK - TICK_SLEW),
-        }
-    }
-
     pub fn wait(&self) -> Span {
         let times = [self.start_at, self.propose_at, self.decline_at];
         times.into_iter().flatten().min().map_or(Span::MAX, |at| at - self.now)
@@ -556,20 +544,6 @@ mod tests {
             [10, 40, 50, 70].map(micros),
             [[650, 250], [650, 250], [837, 312], [1_025, 375]]
         );
-    }
-
-    #[test]
-    fn ticks_meet_at_the_multiples_of_true_time_and_are_never_late_or_much_early() {
-        for mut micros in [100_000, 100_300, 117_000, 148_000, 149_990] {
-            let batching = &mut Batching::default();
-            for _ in 0..30 {
-                turn(batching, micros, Load::default());
-                let gap = batching.next_tick() - batching.now;
-                assert!((TICK - TICK_SLEW..=TICK).contains(&gap), "{gap}");
-                micros += gap.as_micros() + 100;
-            }
-            assert_eq!(micros % TICK.as_micros(), 100);
-        }
     }
 
     #[test]
