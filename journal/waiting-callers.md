@@ -22,8 +22,8 @@ All is from `everyday` builds on a quiet machine of 32 cores, with every answer 
 | one hand beside the sockets' thread | 1.5 | 188,000 | 65 |
 | a pair: one hand, and the sockets' thread with a lane | 3 | 155,000 | 62 |
 | a pair | 2.25 | 171,000 | 65 |
-| a pair | 1.5 | 196,000 | 66 |
-| **a pair** | **none** | **197,000** | **70** |
+| **a pair** | **1.5** | **196,000** | **66** |
+| a pair | none | 197,000 | 70 |
 | three hands | 1.5, one proposal | 197,000 | 70 |
 | three hands, each its own front | 1.5 | 205,000 | 74 |
 
@@ -32,7 +32,7 @@ All is from `everyday` builds on a quiet machine of 32 cores, with every answer 
 | 256 callers: a second; µs | 72,500; 159 | 64,300; 95 | 69,200; 118 | 73,600; 121 | 59,100; 109 |
 | 64 callers | 43,100; 324 | 31,000; 174 | 37,000; 214 | 35,500; 242 | |
 
-So a *crowd*, which is over 40 calls under way from callers that wait, gets one hand for each two lanes and one front. It gets no period, which would save 6% for 1,000 callers and cost 256 of them a fifth of their rate.
+So a *crowd*, which is over 40 calls under way from callers that wait, gets one hand for each two lanes and one front. A period of 1.5 ms saves 6% for 1,000 callers and costs 256 of them a fifth of their rate, so it begins at 160 calls under way.
 Fewer callers keep all the hands, since their wait is the hops' and they have no other way to a higher rate. The count of calls decides and not the rate, which would fall with the threads and so make the choice flap.
 
 Five API threads in place of three gave no more calls, and took 7.0 to 7.9 cores against 6.0.
@@ -40,6 +40,17 @@ Five API threads in place of three gave no more calls, and took 7.0 to 7.9 cores
 ## What a call costs its thread
 Of the 31 µs, the kernel had 14, nghttp2 and its interface 6, TLS 3 and the allocator 2. Nearly every sample lay on a first touch: a thread has a hundred connections, and comes back to each after 2 ms.
 
-- A unary transfer or read now travels to its lane as bytes, as those of streams do.
-- The API's threads reuse the small blocks that they freed last.
-- nghttp2 allocates from one arena for each connection, which is fetched whole, as are the connection's task and TLS state.
+| design | µs on the API's threads: without; with | |
+|---|---|---|
+| A unary transfer or read travels to its lane as bytes, as those of streams do | not measured alone | Kept. It spares the lane a second packing |
+| The threads reuse the small blocks that they freed last | 35.0; 34.2 | Kept. The allocator's share of a profile fell from 1.8 to 0.8 |
+| nghttp2 allocates from one arena for each connection, which is fetched whole, as are the connection's task and TLS state | 34.2; 34.5 | Lost. It is in the commit "node: try a pair of threads for a crowd, arenas and shorter rounds, behind switches" |
+
+We expected 8 µs of the arena. The library and TLS did get cheaper by what the fetching cost, which was 3 µs for two passes over more than a hundred lines. Half of those lines are never used.
+
+## Where that leaves it
+Without the period, the rule gave 1,000 callers 204,000, 187,000 and 177,000 a second, at 67, 73 and 75 µs with the saving of history. In another run, turning it off took the cost from 71 µs to 95.
+64 callers got 40,900 on 14 cores, as their threads did not change. The period for a large crowd was measured only by its switch. **220,000 and 45,000 a second are missed** in these builds.
+
+A call still takes 34 µs on its thread and as much in the generator, whose eight threads are then over 80% busy. Eleven were no quicker. Two fifths of each is the kernel's, for one read and one write on loopback.
+The lanes take 28 µs, against 8 for a transfer and its read at 600,000/s. To come near that needs a leader to send one message to a node for all of that node's groups.

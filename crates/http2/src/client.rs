@@ -57,7 +57,6 @@ impl<T> Client<T> {
 
     /// Returns the calls that have ended.
     pub fn receive(&mut self, bytes: &[u8]) -> Result<impl Iterator<Item = (T, Response)>, Error> {
-        self.session.fetch();
         self.session.receive(bytes, &mut self.calls)?;
         Ok(self.calls.ended.drain(..))
     }

@@ -5,7 +5,6 @@
 //!
 //! `journal/lean-http2.md` compares this with the `h2` crate.
 
-mod arena;
 mod callbacks;
 mod client;
 mod heap;

@@ -109,11 +109,6 @@ impl<H: Handler> Session<H> {
         self.heap.bytes()
     }
 
-    pub fn fetch(&mut self) {
-        // SAFETY: the library allocated the session from its heap, and runs only within our methods.
-        unsafe { self.heap.fetch_with(self.raw.cast()) }
-    }
-
     fn lending<T>(&mut self, handler: &mut H, work: impl FnOnce(*mut nghttp2_session) -> T) -> T {
         // SAFETY: the session is live, and only stores the pointer.
         let lend = |pointer| unsafe { nghttp2_session_set_user_data(self.raw, pointer) };

@@ -39,8 +39,8 @@ pub use names::*;
 pub use operation::*;
 pub use plan::*;
 pub use prefetch::{
-    fetch_all, fetch_each, fetch_whole, fill_vacant, prefetch, prefetch_all, prefetch_beyond,
-    prefetch_end, prefetch_together, prefetch_whole,
+    fetch_all, fetch_each, fill_vacant, prefetch, prefetch_all, prefetch_beyond, prefetch_end,
+    prefetch_together, prefetch_whole,
 };
 pub use quorums::Quorums;
 pub use replies::{Replies, UsualReply};

@@ -86,22 +86,9 @@ pub fn fetch_each<'a, T: 'a>(values: impl Iterator<Item = &'a T>) {
 /// The same for every line of a list.
 #[inline]
 pub fn fetch_all<T>(list: &[T]) {
-    load_whole(list);
-}
-
-/// The same for any value. Other threads may be writing to it, which only a load in assembly allows.
-#[inline]
-pub fn fetch_whole<T: ?Sized>(value: &T) {
-    if cfg!(target_arch = "x86_64") {
-        load_whole(value);
-    }
-}
-
-#[inline]
-fn load_whole<T: ?Sized>(value: &T) {
-    let (first, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    let (first, bytes) = (list.as_ptr().cast::<u8>(), size_of_val(list));
     for offset in (0..bytes).step_by(64).chain(bytes.checked_sub(1)) {
-        // SAFETY: the byte is in the value.
+        // SAFETY: the byte is in the list.
         unsafe { load(first.add(offset)) };
     }
 }

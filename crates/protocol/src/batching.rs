@@ -24,10 +24,12 @@ const PERIOD_MAX: Span = Span::from_millis(24);
 const PERIOD_STEADY: Span = Span::from_millis(3);
 /// The same under an ample load. It is taken once the lanes are about to outgrow one thread.
 const PERIOD_AMPLE: Span = Span::from_millis(6);
-/// In one region it is this instead, which costs no more. See journal/quicker-rounds.md.
+/// In one region it is this instead, which costs no more unless the load is heavy. See journal/quicker-rounds.md.
 const PERIOD_AMPLE_NEARBY: Span = Span::from_micros(4_500);
 /// From the first of these loads to the second, a round's hops grow from two thirds of their usual time to all of it.
 const LIGHT: std::ops::Range<Percent> = 40..60;
+/// For a large crowd of callers that wait. Their answers take three times as long anyway. See journal/waiting-callers.md.
+const PERIOD_CROWD: Span = Span::from_micros(1_500);
 const THREAD_FULL: Percent = 85;
 /// A lane that keeps rounds has a turn at the start of so many after its last request, to save being woken for the next.
 const ROUNDS_EXPECTANT: i64 = 8;
@@ -82,6 +84,7 @@ impl Period {
         let for_cores =
             (worth * starved / WITHHELD_STEP).min(BATCH_AMPLE * 1_000_000 / rate.max(1));
         let least = match (load.is_steady, load.is_ample) {
+            (false, _) if load.has_large_crowd => PERIOD_CROWD.as_micros(),
             (false, _) => 0,
             (true, true) if load.node >= THREAD_FULL => PERIOD_AMPLE.as_micros(),
             (true, _) => PERIOD_STEADY.as_micros(),
@@ -95,8 +98,7 @@ impl Period {
     /// a second batch adds only frames, which ample batches can afford.
     fn between_batches(self, load: Load) -> Span {
         let requests = self.0.as_micros() * i64::from(load.requests_per_s) / 1_000_000;
-        let is_long = self.0 != PERIOD_AMPLE_NEARBY;
-        self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE && is_long { 8 } else { 16 })
+        self.sixteenths(if load.node > HEAVY && requests > BATCH_AMPLE { 8 } else { 16 })
     }
 
     /// How long a batch's records take to reach their groups, which then propose them.
@@ -217,7 +219,8 @@ impl Batching {
         if self.is_across_regions && load.node > heavy {
             self.period = self.period.max(PERIOD_ACROSS_REGIONS);
         }
-        if !self.is_across_regions && load.is_ample && self.period.0 == PERIOD_AMPLE {
+        let is_ample_nearby = load.is_ample && load.node <= HEAVY && !self.is_across_regions;
+        if is_ample_nearby && self.period.0 == PERIOD_AMPLE {
             self.period = Period(PERIOD_AMPLE_NEARBY);
         }
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
@@ -357,6 +360,7 @@ mod tests {
         is_flat_out: false,
         is_steady: false,
         is_ample: false,
+        has_large_crowd: false,
     };
 
     /// A lane whose own count of time has nothing to do with true time.
@@ -383,6 +387,8 @@ mod tests {
             [3_000, 12_000, 24_000]
         );
         assert_eq!(micros(900, 100_000, 60), 6_000);
+        let crowd = Load { node: 190, requests_per_s: 0, has_large_crowd: true, ..BUSY };
+        assert_eq!(Period::of(crowd).0.as_micros(), 1_500);
     }
 
     #[test]

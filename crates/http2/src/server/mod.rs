@@ -105,11 +105,6 @@ impl<H: Head> Server<H> {
             + self.out.capacity()
     }
 
-    /// Brings its state into the cache, which is quicker than to wait for each line when it is needed.
-    pub fn fetch(&mut self) {
-        self.session.fetch();
-    }
-
     /// After an error it must be [closed](Self::close).
     pub fn receive(&mut self, bytes: &[u8]) -> Result<Vec<Event<H>>, Error> {
         self.session.receive(bytes, &mut self.streams)?;

@@ -37,6 +37,7 @@ pub enum Arrivals {
     /// Their callers wait for each answer.
     FromFew,
     FromCrowd,
+    FromLargeCrowd,
 }
 
 pub struct Gauge {
@@ -49,9 +50,10 @@ pub struct Gauge {
     is_ample: AtomicBool,
     has_many_requests: AtomicBool,
     has_crowd: AtomicBool,
+    has_large_crowd: AtomicBool,
     has_cores_to_spare: AtomicBool,
     /// Since the loads were last worked out, by their [`Arrivals`].
-    requests: [AtomicUsize; 3],
+    requests: [AtomicUsize; 4],
     steady_requests: AtomicUsize,
     discounted_nanos: AtomicU64,
     /// How many lanes could run at once.
@@ -99,6 +101,7 @@ impl Gauge {
             has_many_requests: AtomicBool::new(false),
             has_cores_to_spare: AtomicBool::new(false),
             has_crowd: AtomicBool::new(false),
+            has_large_crowd: AtomicBool::new(false),
             requests: Default::default(),
             steady_requests: AtomicUsize::new(0),
             discounted_nanos: AtomicU64::new(0),
@@ -150,6 +153,7 @@ impl Gauge {
             is_flat_out: self.flat_out[lane].load(Relaxed),
             is_steady: self.is_steady.load(Relaxed),
             is_ample: self.is_ample.load(Relaxed),
+            has_large_crowd: self.has_large_crowd.load(Relaxed),
         }
     }
 
@@ -175,8 +179,10 @@ impl Gauge {
         let discounted = Duration::from_nanos(self.discounted_nanos.swap(0, Relaxed)).as_secs_f64();
         let node = wanted.max(tally.in_turns.iter().sum()) - discounted;
         self.node.store((100.0 * node / seconds).round() as Percent, Relaxed);
-        let [requests, few, crowd] =
+        let [requests, few, crowd, large] =
             self.requests.each_ref().map(|it| it.swap(0, Relaxed) as f64 / seconds);
+        self.has_large_crowd.store(large > requests + few + crowd, Relaxed);
+        let crowd = crowd + large;
         self.requests_per_s.store((requests / self.loads.len() as f64) as u32, Relaxed);
         self.has_many_requests.store(requests + few + crowd >= MANY_REQUESTS, Relaxed);
         let least = if self.has_crowd() { few / 4.0 } else { few };

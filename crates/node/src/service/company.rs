@@ -7,6 +7,8 @@ use crate::crew::Arrivals;
 
 /// With more calls than this under way, a node's threads are never idle for long, and more of them add little.
 const CROWD_CALLS: usize = 40;
+/// With more than this they wait so long for the threads that a short period adds nothing.
+const LARGE_CROWD_CALLS: usize = 160;
 /// The calls that a node may have under way before any count, whatever their callers are like.
 const FEW_CALLS: usize = 128;
 /// The same in connections, for each lane, while each makes one call at a time.
@@ -40,6 +42,8 @@ impl Company {
         let do_not_wait = 4 * self.overlap > OVERLAPS_MAX * CALLS_PER_OVERLAP;
         if under_way > FEW_CALLS && (do_not_wait || connections > self.connections_max) {
             Arrivals::Independent
+        } else if under_way > LARGE_CROWD_CALLS {
+            Arrivals::FromLargeCrowd
         } else if under_way > CROWD_CALLS {
             Arrivals::FromCrowd
         } else {
@@ -50,14 +54,14 @@ impl Company {
 
 #[test]
 fn only_callers_that_do_not_wait_or_a_large_crowd_are_kept_waiting() {
-    use Arrivals::{FromCrowd, FromFew, Independent};
+    use Arrivals::{FromCrowd, FromFew, FromLargeCrowd, Independent};
     let mut company = Company::new(3, 3);
     assert_eq!(company.arrivals(30, 5_000), FromFew);
     let mut verdicts = |overlap_in: usize| {
         (1..=20_000).for_each(|call: usize| company.note_call(call.is_multiple_of(overlap_in)));
         [(128, 5_000), (340, 115), (600, 200)].map(|(calls, all)| company.arrivals(calls, all))
     };
-    assert_eq!(verdicts(usize::MAX), [FromCrowd, FromCrowd, Independent]);
+    assert_eq!(verdicts(usize::MAX), [FromCrowd, FromLargeCrowd, Independent]);
     assert_eq!(verdicts(100), [FromCrowd, Independent, Independent]);
-    assert_eq!(verdicts(1_000), [FromCrowd, FromCrowd, Independent]);
+    assert_eq!(verdicts(1_000), [FromCrowd, FromLargeCrowd, Independent]);
 }

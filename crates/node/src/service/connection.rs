@@ -16,7 +16,6 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use futures_util::FutureExt;
 use meridian_http2::{Event, Received, Server};
-use meridian_model::fetch_whole;
 use meridian_model::limits::{self, Limit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -53,10 +52,7 @@ pub async fn serve(api: Arc<Api>, socket: Socket, accepted: Accepted) {
         Poll::Pending => place.home().map_or(Poll::Pending, |home| Poll::Ready(Some(home))),
     });
     if let Some(home) = home.await {
-        home.spawn(std::future::poll_fn(move |context| {
-            fetch_whole(&*life);
-            life.poll_unpin(context)
-        }));
+        home.spawn(life);
     }
 }
 
@@ -86,7 +82,6 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
     let mut timer = pin!(sleep_until(connection.ping_at));
     let (mut watcher, mut exit) = (Waker::noop().clone(), pin!(node.is_about_to_exit()));
     std::future::poll_fn(|context| {
-        connection.fetch();
         // That is dear to ask for every call, and it wakes whoever asked it last.
         if place.is_stranger()
             || !place.is_open()
@@ -136,14 +131,6 @@ enum Stop {
 }
 
 impl Connection {
-    /// Among hundreds of connections, all of this is cold.
-    fn fetch(&self) {
-        fetch_whole(&*self.calls.session);
-        fetch_whole(&*self.calls.gate);
-        fetch_whole(&*self.wire.socket);
-        fetch_whole(&*self.calls.session.place);
-    }
-
     /// It is ready when the connection has ended.
     fn poll(
         &mut self,
@@ -228,7 +215,6 @@ impl Connection {
         let mut state = self.calls.session.state.lock();
         // It is running, so its calls need not wake it.
         state.task = None;
-        state.http.fetch();
         let (events, received) = (state.http.receive(bytes)?, state.http.received());
         drop(state);
         for event in &events {

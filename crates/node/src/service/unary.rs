@@ -208,7 +208,6 @@ impl Waiting {
         };
         match body {
             Ok(body) => respond.with(|http, id| {
-                http.fetch();
                 http.send_headers(id, &HEADERS[..2 + usize::from(is_sick)], false);
                 http.send_data(id, self.charge.until_sent(body), Some(TRAILERS));
             }),

@@ -82,6 +82,8 @@ pub struct Load {
     pub is_steady: bool,
     /// Whether so many do that longer rounds are better than more threads.
     pub is_ample: bool,
+    /// Whether most requests are from hundreds of callers that wait for each answer.
+    pub has_large_crowd: bool,
 }
 
 /// The later packet for which a frame may wait, if its node keeps rounds.

@@ -162,6 +162,7 @@ impl Crew {
                 self.loads[0].is_steady,
                 usage.steady_requests as f64 / seconds,
             ),
+            has_large_crowd: false,
             is_ample: policy::is_ample(
                 self.loads[0].is_ample,
                 usage.steady_requests as f64 / seconds,
