@@ -250,3 +250,4 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [last-seeds-of-0.3.0](last-seeds-of-0.3.0.md): the fifteen of 200,000 that fail, and what made so many affordable.
 - [last-check-of-0.4.0](last-check-of-0.4.0.md): three checkers and 57 scripts after the last fix, and a `status` that waited for an unrelated process.
 - [long-runs-of-faults](long-runs-of-faults.md): what long runs of `chaos` and of fresh seeds found.
+- [following-the-manual](following-the-manual.md): what stopped a newcomer who ran the guides, and what was not tried.
