@@ -54,7 +54,7 @@ That was too hopeful. Two runs from a fresh clone took 1,229 and 1,225 s, agains
 The cluster tests could join the queue and save three more. They stay alone, since a busy machine is how they have failed by chance.
 
 A later fresh clone took 1,244 s, over the 1,200 that we aim at. Each stage now reports its start and its CPU. In core-seconds the seeds took 6,000, the sweeps 3,600, the build 2,500, the cluster tests 2,400, the models 1,600, the scripted tests 1,500 and the meter 1,200.
-So the first three phases are bound by the CPU, and only waits could go. The upgrade now runs beside the cluster tests, which should save its 70 s. Those run 28 at a time, which should save 30 s of their 5,400 in all. The compiler no longer waits for the tools to be installed.
+So the first three phases are bound by the CPU, and only waits could go. The upgrade now runs beside the cluster tests, which should save its 70 s. Those run 28 at a time, which should save 30 s of their 5,400 in all. To compile while the tools are installed would save little, and apt may then replace programs that the build uses.
 
 Each of the audit's runs has fixed ports below 20,000. A detached cluster holds no claim on its block, so one that is wholly stopped could lose its ports to another that starts.
 Clusters also leave their parent's session, so a signal to the process group would miss them. An interrupted run finds its processes by a variable in their environment. In a trial it ended all 94.
