@@ -12,7 +12,7 @@ mod ledger;
 mod log;
 mod outside;
 mod replies;
-mod rivals;
+pub(crate) mod rivals;
 mod strong;
 
 use std::fmt;

@@ -15,6 +15,10 @@ struct Rivalry {
     applied: Option<u64>,
 }
 
+/// What one node's log had of each rivalry when its disk was copied.
+#[derive(Clone)]
+pub struct RivalsOnDisk(BTreeMap<LogEnd, Option<u64>>);
+
 #[derive(Default)]
 pub struct Rivals(BTreeMap<LogEnd, Rivalry>);
 
@@ -32,6 +36,19 @@ impl Rivals {
     /// A copy that takes the log's place is judged with the books.
     pub fn clear(&mut self, node: NodeId) {
         self.0.values_mut().for_each(|it| _ = it.held.insert(node, None));
+    }
+
+    pub fn on_disk(&self, node: NodeId) -> RivalsOnDisk {
+        let held = self.0.iter().filter_map(|(&entry, it)| Some((entry, *it.held.get(&node)?)));
+        RivalsOnDisk(held.collect())
+    }
+
+    /// The node's disk is rolled back to that copy, and so lacks what it has written since.
+    pub fn roll_back(&mut self, node: NodeId, copy: &RivalsOnDisk) {
+        for (entry, rivalry) in &mut self.0 {
+            rivalry.held.remove(&node);
+            rivalry.held.extend(copy.0.get(entry).map(|&content| (node, content)));
+        }
     }
 
     pub fn apply(&mut self, node: NodeId, has_applied: impl Fn(LogEnd) -> bool) -> Judgement {
@@ -60,4 +77,17 @@ fn only_the_first_entry_to_be_applied_may_be_applied_again() {
         assert_eq!(rivals.apply(3, |_| true).is_ok(), !is_committed);
         assert_eq!(rivals.apply(0, |_| true).is_ok(), is_committed);
     }
+}
+
+#[test]
+fn a_disk_that_is_rolled_back_has_the_entry_that_it_had_then() {
+    let (entry, mut rivals) = (LogEnd { term: 2, index: 5 }, Rivals::default());
+    let with_first = rivals.on_disk(3);
+    rivals.begin(entry, 1, true);
+    rivals.write(entry, 3, 2);
+    let with_second = rivals.on_disk(3);
+    rivals.roll_back(3, &with_first);
+    assert!(rivals.apply(3, |_| true).is_ok());
+    rivals.roll_back(3, &with_second);
+    assert!(rivals.apply(3, |_| true).is_err());
 }

@@ -402,9 +402,10 @@ impl World {
                 }
             }
             Fault::BackUp { node } => {
+                let rivals = self.logs.iter().map(|it| it.rivals.on_disk(node)).collect();
                 let (memory, node) = (self.memory(node), &mut self.nodes[usize::from(node)]);
                 let (disk, past) = (node.disk.snapshot(0), node.saved_past.0);
-                node.backups.push((disk, self.topology.clone(), memory, past));
+                node.backups.push((disk, self.topology.clone(), memory, past, rivals));
             }
             Fault::Start { node, loss } if !self.is_up(node) => {
                 self.lose(node, loss, 0);
@@ -635,6 +636,9 @@ impl World {
             Loss::SinceBackupNumber(number) => node.backups.get(number),
             _ => None,
         };
+        for (log, copy) in self.logs.iter_mut().zip(backup.iter().flat_map(|it| &it.4)) {
+            log.rivals.roll_back(id, copy);
+        }
         node.saved_past.0 = backup.map_or(node.saved_past.0, |it| it.3);
         if let Some(memory) = backup.filter(|_| self.shape.keeps_marks).map(|it| it.2.clone())
             && self.disk_dice.percent(50)

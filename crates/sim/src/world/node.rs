@@ -21,6 +21,7 @@ use super::{Cut, Event, Fault, Loss, World};
 use crate::Safeguard;
 use crate::dice::{micros, millis};
 use crate::disk::{Image, MemoryDisk, NodeBook, NodeDisk};
+use crate::oracle::rivals::RivalsOnDisk;
 
 #[derive(Default)]
 pub struct Node {
@@ -32,7 +33,7 @@ pub struct Node {
     /// Their copy on its disk, and when it next makes one.
     pub copied_tokens: (Nonces, Timestamp),
     /// Oldest first, each with the cluster file and the memory of its time.
-    pub backups: Vec<(Image, Arc<Topology>, Memory, ProvedPast)>,
+    pub backups: Vec<(Image, Arc<Topology>, Memory, ProvedPast, Vec<RivalsOnDisk>)>,
     /// The disks that faults have taken from it.
     pub lost_disks: Vec<MemoryDisk>,
     pub twin: Option<Twin>,
