@@ -12,6 +12,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::rivals::Rivals;
 use super::{Check, Judgement, Violation, require};
+use crate::disk::MemoryDisk;
 
 /// A node, and which of its starts.
 pub type Life = (NodeId, u32);
@@ -29,6 +30,8 @@ struct Written {
 pub struct GroupLog {
     written: FxHashMap<(u64, u64), Written>,
     pub rivals: Rivals,
+    /// The damaged copies that have been given up. Like a lost disk, each still counts for what it had acknowledged.
+    pub damaged_copies: Vec<(NodeId, MemoryDisk)>,
     leaders: FxHashMap<u64, Life>,
     /// The term of each committed entry, by index.
     committed: Vec<u64>,
@@ -59,6 +62,7 @@ impl Default for GroupLog {
         Self {
             written: FxHashMap::default(),
             rivals: Rivals::default(),
+            damaged_copies: vec![],
             leaders: FxHashMap::default(),
             committed: vec![0, 1],
             committed_by: 1,

@@ -184,6 +184,9 @@ impl Watch<'_> {
                 engine.replicas().find(|it| it.group == group).map_or(0, |it| it.log_end.index);
             let kept = kept_by_new_book(&node.disk, group, &logs[group as usize], log_end);
             self.destroys(&logs[group as usize], group, &before, kept).map_err(in_group(group))?;
+            if before.is_unsound(group) {
+                logs[group as usize].damaged_copies.push((self.node, before));
+            }
             self.note(group, Step::ReplacesBook);
         }
         Ok(())
@@ -314,7 +317,12 @@ impl Watch<'_> {
         nodes.extend(self.world.node_ids().filter(|_| log.is_regrowing));
         nodes.sort_unstable();
         nodes.dedup();
-        nodes.retain(|&node| self.ever_had(log, group, node, replica.applied.index));
+        let index = replica.applied.index;
+        let had_before_damage = |node| {
+            let mut copies = log.damaged_copies.iter();
+            copies.any(|(at, disk)| *at == node && last_commit_on(disk, group, log) >= index)
+        };
+        nodes.retain(|&node| self.ever_had(log, group, node, index) || had_before_damage(node));
         let (is_written_off, before) = (log.is_regrowing, log.members.voters.len());
         if log.take_members(replica.members, configured) {
             self.note(group, Step::CommitsChange);
