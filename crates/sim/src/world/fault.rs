@@ -11,6 +11,7 @@ use meridian_model::{GroupId, Identity, NodeId, Topology, WalletId};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::raw;
+use super::node::Backup;
 use super::sickness::Ailment;
 use super::{Cut, Event, Sickness, Weather, World};
 use crate::dice::millis;
@@ -381,7 +382,7 @@ impl World {
             }
             Fault::RestoreMemory { node } => {
                 let backup = self.nodes[usize::from(node)].backups.last();
-                self.restore_memory(node, backup.expect("the node was backed up").2.clone());
+                self.restore_memory(node, backup.expect("the node was backed up").memory.clone());
             }
             Fault::Snapshot { node } => self.take_snapshot(node),
             Fault::StartClone { node } => self.start_clone(node),
@@ -405,7 +406,13 @@ impl World {
                 let rivals = self.logs.iter().map(|it| it.rivals.on_disk(node)).collect();
                 let (memory, node) = (self.memory(node), &mut self.nodes[usize::from(node)]);
                 let (disk, past) = (node.disk.snapshot(0), node.saved_past.0);
-                node.backups.push((disk, self.topology.clone(), memory, past, rivals));
+                node.backups.push(Backup {
+                    disk,
+                    file: self.topology.clone(),
+                    memory,
+                    past,
+                    rivals,
+                });
             }
             Fault::Start { node, loss } if !self.is_up(node) => {
                 self.lose(node, loss, 0);
@@ -554,7 +561,7 @@ impl World {
             Fault::FileFromBackup { node, number, length } => {
                 let state = &mut self.nodes[usize::from(node)];
                 (state.own_file, state.asks_for_file) =
-                    (Some(state.backups[number].1.clone()), false);
+                    (Some(state.backups[number].file.clone()), false);
                 self.schedule(now + length, node, Event::NewestFile);
             }
             Fault::PartFiles { nodes, retire } => self.part_files(&nodes, |file| {
@@ -636,11 +643,11 @@ impl World {
             Loss::SinceBackupNumber(number) => node.backups.get(number),
             _ => None,
         };
-        for (log, copy) in self.logs.iter_mut().zip(backup.iter().flat_map(|it| &it.4)) {
+        for (log, copy) in self.logs.iter_mut().zip(backup.iter().flat_map(|it| &it.rivals)) {
             log.rivals.roll_back(id, copy);
         }
-        node.saved_past.0 = backup.map_or(node.saved_past.0, |it| it.3);
-        if let Some(memory) = backup.filter(|_| self.shape.keeps_marks).map(|it| it.2.clone())
+        node.saved_past.0 = backup.map_or(node.saved_past.0, |it| it.past);
+        if let Some(memory) = backup.filter(|_| self.shape.keeps_marks).map(|it| it.memory.clone())
             && self.disk_dice.percent(50)
         {
             self.restore_memory(id, memory);
@@ -653,8 +660,8 @@ impl World {
         let (node, dice) = (&self.nodes[usize::from(node)], &mut self.disk_dice);
         let image = match loss {
             Loss::Unsynced => node.disk.snapshot(lucky),
-            Loss::SinceBackup => node.backups.last().expect("the node was backed up").0.clone(),
-            Loss::SinceBackupNumber(number) => node.backups[number].0.clone(),
+            Loss::SinceBackup => node.backups.last().expect("the node was backed up").disk.clone(),
+            Loss::SinceBackupNumber(number) => node.backups[number].disk.clone(),
             Loss::Everything => Image::empty(self.store_setup),
             Loss::Log => node.disk.snapshot(0).with_damaged_log(dice),
         };

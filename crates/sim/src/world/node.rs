@@ -23,6 +23,15 @@ use crate::dice::{micros, millis};
 use crate::disk::{Image, MemoryDisk, NodeBook, NodeDisk};
 use crate::oracle::rivals::RivalsOnDisk;
 
+pub struct Backup {
+    pub disk: Image,
+    pub file: Arc<Topology>,
+    pub memory: Memory,
+    pub past: ProvedPast,
+    /// By group.
+    pub rivals: Vec<RivalsOnDisk>,
+}
+
 #[derive(Default)]
 pub struct Node {
     pub process: Option<Process>,
@@ -33,7 +42,7 @@ pub struct Node {
     /// Their copy on its disk, and when it next makes one.
     pub copied_tokens: (Nonces, Timestamp),
     /// Oldest first, each with the cluster file and the memory of its time.
-    pub backups: Vec<(Image, Arc<Topology>, Memory, ProvedPast, Vec<RivalsOnDisk>)>,
+    pub backups: Vec<Backup>,
     /// The disks that faults have taken from it.
     pub lost_disks: Vec<MemoryDisk>,
     pub twin: Option<Twin>,
