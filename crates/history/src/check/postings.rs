@@ -182,7 +182,7 @@ fn merge(inputs: Vec<Input>, mut take: impl FnMut(&[Posting])) -> Result<(), Fil
         for (_, unread) in &mut sources {
             merged.extend(unread.drain(..unread.partition_point(|it| it.ts <= known_through)));
         }
-        merged.par_sort_by_key(|it| (it.ts, it.fact));
+        merged.sort_by_key(|it| (it.ts, it.fact));
         take(&merged);
         merged.clear();
     }
