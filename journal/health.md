@@ -102,3 +102,24 @@ all of a lane's links, without any one peer. Six simulated nodes with 1% lost sh
 - A node that is mildly starved lends all its groups, whether or not the others have room.
 - The first stalls on two links can still coincide, and cause an election.
 - A caller that cannot choose its node, or ignores the hint, stays slow.
+
+## A starved leader among peers on probation
+In a run of ten minutes on 18 shared VMs, a hot group stayed for 100 s on a node that had lost over half of its cores to other guests. Its lane wanted two to four cores, and most of the run's 4.6 million misses fell in that time.
+Both followers had cores to spare. But each had stalled once in the last minute, so it was on probation, and a lead went only to a node that was well.
+
+| option | outcome |
+|---|---|
+| A shorter probation | Not built. A node that loses packets looks well once it leads nothing, and would get its groups back sooner. |
+| Compare how sick the two are | Not built. That figure is the worst of the whole probation, and says nothing of the present. |
+| **A lane that is full may hand over to a prompt peer on probation, if it waits twice as long for its cores** | Chosen. Stolen time does not go away with the lead, so the group does not come back for the same reason. |
+
+The simulator has six nodes in three regions, and starves a leader whose followers were both late just before. These are the p99s of the last three seconds, in one seed:
+
+| busy loops beside the leader | before, ms | after, ms |
+|---|---|---|
+| 4 | 154 to 157 | the same |
+| 5 | 163 to 168 | 130 |
+| 6 | 225 to 243 | 151 to 152 |
+| 8 | 463 to 614 | 156 to 158 |
+
+Its gain on the VMs was not measured by itself. **Our first test passed without the change,** since its second late node was no follower of the leader.

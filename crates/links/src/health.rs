@@ -13,7 +13,8 @@
 //! its busiest group, and lends others one by one, to peers with far less to do, until it is prompt.
 //!
 //! A lane that has been relieved may look well just for that. So it stays sick for a *probation*,
-//! which is longer after each relapse. Only cost depends on any of this. See docs/policy.md.
+//! which is longer after each relapse. Meanwhile it takes leads only from a lane that is starved beside it.
+//! Only cost depends on any of this. See docs/policy.md.
 
 use std::collections::BTreeMap;
 
@@ -348,6 +349,15 @@ impl Health {
             && self.finds_room_at(peer)
             && !self.has_lent
             && !is_new
+    }
+
+    /// Whether a peer that counts as sick would still lead far better. It may only be on probation, while this
+    /// lane is over full for want of a core. Relief does not end that want, so the lead does not come back for it.
+    pub fn is_starved_beside(&self, peer: HealthReport) -> bool {
+        let own = self.turns.into_iter().min().unwrap_or(Span::ZERO);
+        Percent::from(self.health_report.load) >= FULL
+            && own > LATE.max(peer.turns.into()) * 2
+            && Span::from(peer.answers.max(peer.writes)) < PEERS_LATE
     }
 
     fn is_sick_by_load(&self) -> bool {

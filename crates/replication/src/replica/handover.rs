@@ -118,7 +118,7 @@ impl Replica {
         }
         let has_more_room = |&node: &NodeId| self.compare_room(lane, node).is_gt();
         if let Some(handover_target) =
-            well.clone().chain(others).filter(has_more_room).find_map(steady)
+            well.clone().chain(others.clone()).filter(has_more_room).find_map(steady)
         {
             return Some(handover_target);
         }
@@ -165,7 +165,20 @@ impl Replica {
         let ready = |node| {
             self.ready(lane, node, Fitness::Fit, wait).filter(is_prompt).filter(is_worth_trying)
         };
-        relief.or_else(|| ahead.find_map(ready))
+        // On a busy host most nodes have lately been sick, and a region's loss leaves only one to choose.
+        let is_last_resort = |&node: &NodeId| {
+            !is_new
+                && lane.peers.is_sick(lane.turn, node)
+                && !self.is_mending(lane, node)
+                && self.compare_room(lane, node).is_ge()
+                && self.trips(lane, node).is_some_and(|it| {
+                    would_lend(it)
+                        && lane.peers.health.is_starved_beside(it.told)
+                        && it.distance() < Some(lane.peers.health.health_report.sick_by.into())
+                })
+        };
+        let last_resort = || others.filter(is_last_resort).find_map(fit);
+        relief.or_else(|| ahead.find_map(ready)).or_else(last_resort)
     }
 
     /// A sick node is better only than one in the wrong region. It must be better by far, since it

@@ -129,6 +129,21 @@ fn a_starved_node_is_as_sick_as_its_worst_symptom() {
     assert!(has_moved_a_lead(&under_load(shape, peak(6.0), [sick(0, Crowded(5), 100)])));
 }
 
+/// Nodes 1 and 5 follow node 0. Each is late for 2 s, and is then on probation when node 0 begins to starve.
+#[test]
+fn a_starved_leader_hands_over_to_peers_that_are_only_on_probation() {
+    let costs = Costs { message: Span::from_micros(10), ..Costs::default() };
+    let hardware = Some(Hardware { costs, ..Hardware::default() });
+    let shape = Shape { wan_delay: Span::from_millis(30), hardware, ..shape(6, 3) };
+    let mut run = LoadRun::new(shape, Config::new(Load::Workload(peak(14.0))), 1);
+    let faults = [(2, sick(1, LATE, 2)), (5, sick(5, LATE, 2)), (7, sick(0, Crowded(8), 100))];
+    run.faults.extend(faults.map(|(at, fault)| (SECOND * at, fault)));
+    let report = run.run().unwrap();
+    assert_eq!((report.violations, report.missed), (0, 0), "{report}");
+    let p99s = Vec::from_iter(report.timeline[..14].iter().map(|it| it.p99_ms.unwrap()));
+    assert!(p99s[11..].iter().all(|&p99| p99 <= p99s[1] + 180.0), "{p99s:?}");
+}
+
 fn badly_starved(loops: i64) -> Report {
     let shape = Shape { wan_delay: Span::from_millis(30), ..shape(6, 3) };
     let report = under_load(shape, peak(11.0), [sick(0, Crowded(loops), 100)]);
