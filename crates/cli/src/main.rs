@@ -194,19 +194,6 @@ fn with_names_looked_up(command: Command) -> anyhow::Result<Command> {
 
 fn main() -> ExitCode {
     meridian_heap::keep_freed_memory();
-    if let Ok(path) = std::env::var("KNOBS") {
-        std::thread::spawn(move || loop {
-            let now = std::time::UNIX_EPOCH.elapsed().unwrap();
-            let text = std::fs::read_to_string(&path).unwrap_or_default();
-            let lines = text.lines().map(|l| Vec::from_iter(l.split_whitespace().map(|w| w.parse::<i64>().unwrap_or(-1))));
-            if let Some(line) = lines.filter(|l| l.first().is_some_and(|&at| at <= now.as_secs() as i64)).last() {
-                for (i, k) in meridian_time::KNOBS.iter().enumerate() {
-                    k.store(line.get(i + 1).copied().unwrap_or(-1), std::sync::atomic::Ordering::Relaxed);
-                }
-            }
-            std::thread::sleep(std::time::Duration::from_millis(1005 - u64::from(now.subsec_millis())));
-        });
-    }
     let cli = parse();
     common::start_logging(matches!(cli.command, Command::Dev(_)));
     match with_names_looked_up(cli.command).and_then(run) {

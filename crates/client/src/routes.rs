@@ -93,19 +93,6 @@ impl Routes {
     #[inline]
     pub fn pick(&self, to: Destination, mut usable: impl FnMut(NodeId) -> bool) -> Option<NodeId> {
         let group = to.group as usize;
-        let fronts = meridian_time::knob(11, 0) as usize;
-        if fronts > 0 {
-            let mut leader = self.leaders[group].0;
-            if to.nearby && self.is_far(leader) && !self.is_region_lost {
-                leader = self.topology.succession(to.group).find(|&it| self.is_local(it)).unwrap_or(leader);
-            }
-            let (region, place, len) = (usize::from(leader) % 3, usize::from(leader) / 3, self.nodes() / 3);
-            let block = ((place + 1) * fronts - 1) / len;
-            let front = ((block * len / fronts + meridian_time::knob(12, 0) as usize) * 3 + region) as NodeId;
-            if usable(front) {
-                return Some(front);
-            }
-        }
         let replicas = || {
             let wanted = self.topology.succession(to.group);
             let wanted = wanted.filter(|&node| self.is_active(node));

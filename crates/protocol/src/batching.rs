@@ -103,38 +103,38 @@ impl Period {
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        self.sixteenths(meridian_time::knob(1, 6))
+        self.sixteenths(6)
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        self.sixteenths(meridian_time::knob(2, 2))
+        self.sixteenths(2)
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
     pub fn pace(self) -> Span {
-        self.sixteenths(meridian_time::knob(3, 1))
+        self.sixteenths(1)
     }
 
     /// The same for a hand. It costs most, since each of its turns sends frames to every other lane.
     pub fn hand_pace(self) -> Span {
-        self.sixteenths(meridian_time::knob(4, 2))
+        self.sixteenths(2)
     }
 
     /// How long replies wait for more, if the node keeps rounds.
     pub fn reply_wait(self) -> Span {
-        self.sixteenths(meridian_time::knob(5, 4))
+        self.sixteenths(4)
     }
 
     /// The mean time between the wake-ups of a busy thread that serves clients.
     pub fn client_pace(self) -> Span {
-        self.sixteenths(meridian_time::knob(6, 2))
+        self.sixteenths(2)
     }
 
     /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
     /// In a cluster that has a `beat`, that spaces all packets instead.
     pub fn link_gap(self, beat: Span) -> Span {
-        self.sixteenths(if beat == Span::ZERO { meridian_time::knob(7, 8) } else { 0 })
+        self.sixteenths(if beat == Span::ZERO { 8 } else { 0 })
     }
 
     fn sixteenths(self, count: i64) -> Span {
@@ -223,7 +223,6 @@ impl Batching {
         if is_ample_nearby && self.period.0 == PERIOD_AMPLE {
             self.period = Period(PERIOD_AMPLE_NEARBY);
         }
-        self.period = Period(Span::from_nanos(meridian_time::knob(0, self.period.0.as_nanos() / 1000) * 1000));
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
     }
 

@@ -269,9 +269,3 @@ impl Reminder {
         place.or_else(|| Self::WHOLE_AT.contains(&subject).then(of_a_node))
     }
 }
-
-pub static KNOBS: [std::sync::atomic::AtomicI64; 16] = [const { std::sync::atomic::AtomicI64::new(-1) }; 16];
-pub fn knob(index: usize, default: i64) -> i64 {
-    let it = KNOBS[index].load(std::sync::atomic::Ordering::Relaxed);
-    if it < 0 { default } else { it }
-}

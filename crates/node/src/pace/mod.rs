@@ -73,7 +73,7 @@ impl SharedPeriod {
         Span::from_nanos(if self.0.uses_hands.load(Relaxed) {
             0
         } else {
-            meridian_time::knob(9, self.0.beat.load(Relaxed) / 1000) * 1000
+            self.0.beat.load(Relaxed)
         })
     }
 

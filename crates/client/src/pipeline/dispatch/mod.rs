@@ -292,7 +292,7 @@ impl<T> Dispatcher<T> {
         if link.take_ping(now) && wires.has_room(node) {
             wires.send(node, pb::Batch { ping: true, ..Default::default() });
         }
-        let due = link.sent_at + Span::from_micros(meridian_time::knob(8, self.linger.as_micros()));
+        let due = link.sent_at + self.linger;
         if !link.queued.is_empty() && !link.flying.is_empty() && now < due {
             return Some(due);
         }
