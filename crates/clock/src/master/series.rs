@@ -123,8 +123,8 @@ impl Master {
                 self.source.hideable = Series { sum, ..Series::default() };
             }
         } else {
-            let reach = hideable.sum.abs() + hideable.error;
-            let theirs = offset + reach * hideable.sum.as_nanos().signum();
+            // A region that has taken them all unawares has our source's time, and our offset from before them.
+            let theirs = offset + hideable.sum;
             self.source.allow_for((theirs, theirs));
         }
     }
