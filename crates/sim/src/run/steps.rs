@@ -40,6 +40,10 @@ impl Run {
         self.world.count("fault: all sources step");
         // What the storm left in the clocks' windows runs out.
         self.clients.run_for(&mut self.world, secs(2))?;
+        // So does a fault of a counter that the storm had planned for later.
+        if let Some(left) = self.world.time_until_counters_heal() {
+            self.clients.run_for(&mut self.world, left + secs(2))?;
+        }
         let size = any_size(&mut dice);
         let by = dice.either_way(size);
         for (by, offset) in [(by, by), (by * -1, Span::ZERO)] {

@@ -104,6 +104,12 @@ impl World {
         &mut machine.oscillator
     }
 
+    /// `None` if no counter is broken, or only for good.
+    pub(crate) fn time_until_counters_heal(&self) -> Option<Span> {
+        let ends = self.machines.iter().map(|it| it.broken_until);
+        ends.filter(|it| (self.now..Timestamp::MAX).contains(it)).max().map(|it| it - self.now)
+    }
+
     pub(super) fn step_sources(&mut self, offset: Span, within: Span) {
         let (regions, each) = (usize::from(self.shape.regions), self.shape.masters());
         self.step_masters((0..regions * each).map(|it| (it / each, it % each)), offset, within);
