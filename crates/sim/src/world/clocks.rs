@@ -276,10 +276,19 @@ impl World {
         let clock = &mut self.process(node).clock;
         let before = clock.client.agreed();
         clock.client.receive(Some(master), answer, counter, counter);
-        if matches!(clock.taint, Taint::Samples(sound_from) if now > sound_from)
-            && clock.client.agreed() != before
+        let after = clock.client.agreed();
+        if matches!(clock.taint, Taint::Samples(sound_from) if now > sound_from) && after != before
         {
-            clock.taint = Taint::None;
+            // Slow answers renew only the cover. The interval is carried on, with any jump that fits within them.
+            let [old, new] = [before, after].map(|it| it.and_then(|it| it.read(counter).ok()));
+            let still_jumped = old.zip(new).is_some_and(|(old, new)| {
+                old.interval == new.interval
+                    && !self.holds_true_time(new.interval)
+                    && self.holds_true_time(new.cover)
+            });
+            if !still_jumped {
+                self.process(node).clock.taint = Taint::None;
+            }
         }
         self.poll_masters(node);
     }
