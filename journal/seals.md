@@ -43,4 +43,10 @@ I first meant to mark only the period in which a loss is dated. But a loss runs 
 That is wider than needed, and a write-off that loses nothing causes it too.
 
 A local restore did not record its origin in the cluster file, so a new chain there would have proved the absence of what the old cluster had confirmed. It now does. One that an earlier release made still does not.
-If all disks are rolled back with no signal, nothing tells the sealer, and only `--recheck` finds it.
+Loss beyond the ledger's assumptions, as when a majority of disks is rolled back unnoticed, reaches the feed only once an operator accepts it. A seal that is made before then declares no doubt, and `--recheck` finds only the losses of what was already sealed.
+
+## How it is checked
+
+The tree's roots are those of Certificate Transparency's test vectors. Unit tests change every character of two receipts, offer every pair of true leaves as a proof of absence, and flip or cut every byte of a file of outcomes.
+On real processes, a chain goes through a restore onto other shards and through a write-off that loses a payment, and `seal` is killed at twelve moments. A checker in Python, with the RFC's own algorithm and OpenSSL, agrees on receipts and refuses the same forgeries.
+Of 31 ways to save a receipt or a key, those that keep its JSON and its text work. One that normalises the accents of a reference is refused, since it changes signed bytes.
