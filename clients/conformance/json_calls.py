@@ -16,6 +16,7 @@ from harness import Cluster
 
 BATCH = 4_096
 NAMES = 1_000
+RETRY_SECONDS = 0.02
 
 Call = tuple[str, Any]
 
@@ -136,9 +137,13 @@ class JsonCalls:
 
     def _call(self, path: str, body: Any) -> Any:
         method, text = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
-        self._connection.request(method, f"/v1/{path}", text, self._headers)
-        response = self._connection.getresponse()
-        answer = response.read()
+        while True:
+            self._connection.request(method, f"/v1/{path}", text, self._headers)
+            response = self._connection.getresponse()
+            answer = response.read()
+            if response.status not in (429, 503):
+                break
+            time.sleep(RETRY_SECONDS)
         assert response.status == 200, (path, answer[:500])
         if path.startswith("feed"):
             return [json.loads(line) for line in answer.splitlines()]

@@ -1,5 +1,7 @@
 //! Opening wallets under names, `Resolve` and `Names`.
 
+use std::sync::OnceLock;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Malformed, pb, status_of};
 use meridian_cluster::Role;
@@ -8,6 +10,7 @@ use meridian_model::{
     Failure, GroupId, Invalid, NAMED_WALLETS, NAMES_MAX, NameOpening, NamedWallet, Page, ReadAt,
     Reply, Request, Rows, Scan, Sharding, WalletId, candidates, check_name,
 };
+use meridian_time::Timestamp;
 use tonic::Status;
 
 use super::deadline::Deadline;
@@ -75,6 +78,8 @@ struct Resolver {
     deadline: Deadline,
     seen: i64,
     sharding: Sharding,
+    /// That of the call's first strong read. A scan at any newer one would wait for a further entry in its group's log.
+    shared_snapshot: OnceLock<Timestamp>,
 }
 
 enum Lookup {
@@ -83,21 +88,42 @@ enum Lookup {
     Named(NamedWallet),
 }
 
-impl Resolver {
-    async fn look_up(&self, wallet: WalletId) -> Result<Lookup, Status> {
-        let ask = |request| self.caller.ask_within(request, self.deadline, self.seen);
-        let wallets = [wallet].into_iter().collect();
-        let at = match ask(Request::Balances { wallets, at: ReadAt::Strong }).await {
-            Reply::Balances { timestamp, .. } => timestamp,
-            Reply::Failed(Failure::Invalid(Invalid::UnknownWallet { .. })) => {
-                return Ok(Lookup::NoWallet);
-            }
-            other => return Err(failure(other)),
-        };
-        let (group, scan) = (self.sharding.group_of(wallet), Scan::Name { wallet });
-        match ask(Request::Scan { group, at, scan, limit: 1 }).await {
-            Reply::Page(page) => Ok(names_on(*page).pop().map_or(Lookup::NoName, Lookup::Named)),
+impl Lookup {
+    fn of_failure(reply: Reply) -> Result<Self, Status> {
+        match reply {
+            Reply::Failed(Failure::Invalid(Invalid::UnknownWallet { .. })) => Ok(Self::NoWallet),
             other => Err(failure(other)),
+        }
+    }
+}
+
+impl Resolver {
+    async fn ask(&self, request: Request) -> Reply {
+        self.caller.ask_within(request, self.deadline, self.seen).await
+    }
+
+    /// A wallet's name never changes, so any snapshot that has the wallet will do. Only its absence needs a strong read.
+    async fn look_up(&self, wallet: WalletId) -> Result<Lookup, Status> {
+        if let Some(&at) = self.shared_snapshot.get()
+            && let found @ (Lookup::NoName | Lookup::Named(_)) = self.look_up_at(wallet, at).await?
+        {
+            return Ok(found);
+        }
+        let wallets = [wallet].into_iter().collect();
+        match self.ask(Request::Balances { wallets, at: ReadAt::Strong }).await {
+            Reply::Balances { timestamp, .. } => {
+                self.shared_snapshot.get_or_init(|| timestamp);
+                self.look_up_at(wallet, timestamp).await
+            }
+            other => Lookup::of_failure(other),
+        }
+    }
+
+    async fn look_up_at(&self, wallet: WalletId, at: Timestamp) -> Result<Lookup, Status> {
+        let (group, scan) = (self.sharding.group_of(wallet), Scan::Name { wallet });
+        match self.ask(Request::Scan { group, at, scan, limit: 1 }).await {
+            Reply::Page(page) => Ok(names_on(*page).pop().map_or(Lookup::NoName, Lookup::Named)),
+            other => Lookup::of_failure(other),
         }
     }
 
@@ -139,7 +165,7 @@ pub async fn resolve(
     let (permit, mut wallets) = (caller.permit.clone(), wallets);
     wallets.retain(|&wallet| permit.may_read(wallet));
     let is_shown = |it: &NamedWallet| permit.may_read(it.wallet) || permit.role != Role::Auditor;
-    let resolver = &Resolver { caller, deadline, seen, sharding };
+    let resolver = &Resolver { caller, deadline, seen, sharding, shared_snapshot: OnceLock::new() };
     let by_name = stream::iter(names).map(|it| resolver.by_name(it)).buffered(REQUESTS_AT_ONCE);
     let by_number = stream::iter(wallets).map(|it| resolver.by_number(it));
     let all: Vec<_> = by_name.chain(by_number.buffered(REQUESTS_AT_ONCE)).try_collect().await?;
