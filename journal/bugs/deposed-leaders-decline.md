@@ -7,7 +7,7 @@ Reconciling took any outcome with a leg in that group for the listed transfer. S
 
 **The fix.** Only a confirmation accounts for a posted leg, in reconciling and in a restore. A decline says that nothing was posted, so it is now as uncertain as no outcome at all. A mark overrides it, and it is not told while one of its groups has yet to list its postings. Followers leave such declines to the leader.
 
-**A wrong first plan** was to change only the comparison. A resend that came before the payee's group had answered would still have been told "declined". We also tried to doubt only the declines above the survivor's safe time. But the deposed leader's own tail can move that time past its decline.
+**A wrong first plan** was to change only the comparison. A resend that came before the payee's group had answered would still have been told "declined". We also thought of doubting only the declines above the survivor's safe time. But the deposed leader's own tail can move that time past its decline.
 
 **The price.** While a group reconciles, a resend or lookup of an old decline waits for the groups of its legs, as a new transfer does.
 
