@@ -14,9 +14,10 @@ These are three idle nodes for 6 s, from the threads' own accounts in the kernel
 | seven other timers | 0.45; 86 | the same | |
 | all | 2.72; 359 | **1.82; 268** | |
 
-**Only the watcher's change is kept,** which leaves about 2.35%. The ticks are in the commit "node: wake less often when idle". They came up to 2 ms early until they met, and never late, so that no heartbeat was put off.
+**Only the watcher's change is kept,** and one run of that took 2.14%. Its lanes and peers woke only 116 times a second, so a part of the table's first row is the luck of each start.
+The ticks are in the commit "node: wake less often when idle". They came up to 2 ms early until they met, and never late, so that no heartbeat was put off.
 But seven of 432 simulated stories then failed. Four missed a limit on a wait or a share, such as 1,224 ms against 1,180 for a read in a ring of cut links. In three, a leader or a payment did not come in time after a change of members.
-We take it that ticks out of step break ties between replicas. That was not confirmed, and half a percent of a core is not worth a slower failover.
+We take it that ticks out of step break ties between replicas. That was not confirmed, and half a percent of a core at most is not worth a slower failover.
 
 The first call wakes the heap's watcher, so a flood finds it looking every 20 ms as before. A follower that grows without any calls is noticed within a second.
 
