@@ -42,6 +42,23 @@ These were timed only with the far reads, in the table above. With three nodes a
 
 `peak --workload cards --rate 120000 --seconds 6 --wallets 4000000` took 3.9, 5.4 and 5.4 cores before, and 4.7, 5.6 and 5.3 after. The host's other guests decided those figures, so **no gain is shown.**
 
+## By function
+An earlier and a later build then ran side by side on a busy machine, once for each load, under `perf`. These are samples in the lanes. The later build has other work on the store and the rounds too.
+
+| functions | `cards` at 60,000/s: before, after | 54 groups across regions at 80,000/s: before, after |
+|---|---|---|
+| What is held | 592, 339 | |
+| The ledger | 2,970, 2,426 | 4,698, 4,157 |
+| The leaders | 3,097, 2,726 | 5,184, 5,151 |
+| The front | 1,224, 1,164 | 1,586, 1,444 |
+| The book | 1,843, 1,477 | 1,756, 1,348 |
+| The engine, where the hints are given | 702, 1,079 | 1,084, 1,810 |
+| Searches, B-trees and copies | 1,627, 1,399 | 2,363, 2,075 |
+| Their sum | 12,055, 10,610 | 16,671, 15,985 |
+| All threads of the nodes | 34,063, 33,640 | 39,257, 39,978 |
+
+So this code is 12% cheaper for `cards` and 4% across regions, and the nodes as a whole are not. **Most of what the hints save comes back in giving them.** We had expected them to save half of the 13%.
+
 ## Options that were not built
 | option | why not |
 |---|---|
