@@ -40,5 +40,5 @@ Both failures were traced later.
   That stalled every node for about 12 ms, which delays about 35 of that second's 3,000 transfers. The p99 is the 30th slowest. A later change that has nothing to do with wallet checks failed the story too, with 7.01 ms against 6.77.
   A real node reads a buffer at a time. So packets of one peer that come in the very same instant now share a read by eights, beyond the first eight.
 
-**That is a change of simulated timing which turned a failing fault test green.** The p99 of that second went from 7.01 ms to 4.83, and the other seconds did not change. The story's bounds, load and seed are unchanged, and an engineer who did not write the change has checked it.
+**That is a change of simulated timing which turned a failing fault test green.** The p99 of that second went from 7.01 ms to 4.83, and the other seconds did not change. The story's bounds, load and seed are unchanged, and a second reader who did not write the change has checked it.
 Our first guess was that the stale frames paused haste. Ignoring them changed nothing, since a cluster of that size is never hasty.
