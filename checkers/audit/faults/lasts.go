@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -37,7 +38,16 @@ func (s *scene) loseTwo(beforeTheyStart func()) {
 	if s.command("release", "--write-off", lost).Run() == nil {
 		s.cluster.Broken("", "a write-off that can lose transfers went ahead without --accept-data-loss")
 	}
-	s.meridian("release", "--write-off", lost, "--accept-data-loss")
+	// `restored` changes tokens meanwhile. Of two changes of the cluster file at once, one is refused and must be repeated.
+	for tries := 1; ; tries++ {
+		said, err := s.command("release", "--write-off", lost, "--accept-data-loss").CombinedOutput()
+		if err == nil {
+			break
+		} else if tries == 3 || !bytes.Contains(said, []byte("a peer has epoch")) {
+			must(fmt.Errorf("the write-off failed: %w: %s", err, said[max(0, len(said)-400):]))
+		}
+		s.cluster.NoteReached("write-offs that met another change, and were repeated", 1)
+	}
 	end := s.cluster.Now()
 	beforeTheyStart()
 	s.start(s.a, s.b)
