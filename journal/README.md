@@ -95,6 +95,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [clocks-that-must-wait](clocks-that-must-wait.md): the stops of the clocks that no rule can end.
 - [masters-that-slew](masters-that-slew.md): masters that never step. It replaces the references' protocol and the nodes' own cover.
 - [late-steps](late-steps.md): when a step is known to have reached every region, and what cannot be known.
+- [seeds-of-0.5.0](seeds-of-0.5.0.md): what fresh seeds found before the release.
 - [series-of-steps](series-of-steps.md): many small steps that one region sees, and sources that wobble.
 - [trusted-masters](trusted-masters.md): a bare quorum restarts the time, and the stops that remain.
 - [order-across-regions](order-across-regions.md): a cover against a far quorum, both built and measured.

@@ -51,6 +51,8 @@ That is [the quorum of regions](order-across-regions.md) again, and ends local r
 
 ## The price
 
+One seed of the first 9,000 [needs an operator](seeds-of-0.5.0.md) that did not before.
+
 A series that never reaches B widens the covers as it grows, up to about 90 ms, until it arrives or an operator settles the masters.
 If its steps could hide in B, they grow to the round trip between the regions. They grow without limit while B is not heard, and payments stop past 110 ms.
 Rule 3 goes by what B could miss when it was last heard. If B loses its sources as well, and takes over 40 ms of steps unawares, order is lost until it hears A.

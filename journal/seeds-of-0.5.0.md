@@ -1,0 +1,16 @@
+# Fresh seeds before release 0.5.0
+
+The simulator ran fresh seeds from 410,000,000 on, at commit e33a6057. A seed draws another run when the code changes, so replay these there.
+
+## The clock
+
+| seed | what happened | the cause | what was done |
+|---|---|---|---|
+| 410006848 | A node's interval was 14.5 to 21 ms ahead of true time. | Its counter had been made to jump by 17 ms while its masters' answers took 31 ms, so they could not show the jump. The node carried its old interval on, as it does with no answers, and renewed only its cover. The check took that for a new agreement, and ended its excuse. | The check keeps the excuse while the interval is the old one and the cover holds true time. The clock's page no longer says that every jump shows at the next poll. |
+| 410000860 | A node refused during a step of 66 µs. | The storm had planned a fault of that node's clock for later, and it was still on. | The steps now wait until it has ended. |
+| 410002956 | The masters needed an operator. | Five stairs of 10 ms could hide in sources 14 ms wide, and were put back at once, as in [seed 476](late-steps.md#stops-that-are-the-price). | It stays, as a known issue. |
+| 410003388 | The same. | Steps of 47 ms both ways reached different masters and were put back, and all masters later rebooted. The covers were then 115 ms wide. It stops the same way without [the rules for a series](series-of-steps.md). | The same. |
+| 410003964 | The same. | It was not traced. It stops without the rules for a series too. | The same. |
+
+Seed 410002956 is a price of the rules for a series, since it needs no operator with all of them off. Two of them each widened its covers past the limit.
+One had added the errors of the steps to what it allows for an unheard region, which made 88 ms of a sum of 50. That was needless, and is gone. The other is needed for order, so the seed still stops.
