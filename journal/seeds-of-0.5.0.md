@@ -10,7 +10,11 @@ The simulator ran fresh seeds from 410,000,000 on, at commit e33a6057. A seed dr
 | 410000860 | A node refused during a step of 66 µs. | The storm had planned a fault of that node's clock for later, and it was still on. | The steps now wait until it has ended. |
 | 410002956 | The masters needed an operator. | Five stairs of 10 ms could hide in sources 14 ms wide, and were put back at once, as in [seed 476](late-steps.md#stops-that-are-the-price). | It stays, as a known issue. |
 | 410003388 | The same. | Steps of 47 ms both ways reached different masters and were put back, and all masters later rebooted. The covers were then 115 ms wide. It stops the same way without [the rules for a series](series-of-steps.md). | The same. |
-| 410003964 | The same. | It was not traced. It stops without the rules for a series too. | The same. |
+| 410003964 | The same. | Steps of 54 ms both ways were put back, and all masters later rebooted. It stops without those rules too. | The same. |
+| 410009804 | The same. | Five stairs of 17 ms, in sources 13 ms wide, were put back at once. It stops without those rules too. | The same. |
+| 410010300 | The same. | Steps of 28 ms both ways reached different masters, whose sources are 13 ms wide. It needed no operator before those rules. | The same. |
+
+For the last four we read the faults that were drawn, and not the masters' state.
 
 Seed 410002956 is a price of the rules for a series, since it needs no operator with all of them off. Two of them each widened its covers past the limit.
 One had added the errors of the steps to what it allows for an unheard region, which made 88 ms of a sum of 50. That was needless, and is gone. The other is needed for order, so the seed still stops.
