@@ -35,3 +35,15 @@ With it optimised, 2.0 million rows from `meridian dev` took 2.2 and 2.7 s, with
 | `a;=1+1` | A spreadsheet that splits at semicolons ignores our quotes. | An apostrophe before the `=`. |
 
 The tests read both formats with DuckDB. The rules for spreadsheets follow their known behaviour.
+
+## On 32 cores
+
+`checkers/integrations/run --timings close` ran once, in the everyday build with the Parquet library optimised, on a host whose load average was about 60. DuckDB counted and summed both files.
+
+| | 5.2 million rows | 2 rows |
+|---|---|---|
+| CSV | 2.0 s, or 2.6 million rows a second | 25 ms |
+| Parquet | 3.0 s, or 1.7 million | 30 ms |
+| `totals` | 1.6 s | 55 ms |
+
+No code changed. The earlier miss came from two nodes of one lane on three cores. With the library not optimised, as in that build by default, Parquet wrote 0.7 million rows a second.

@@ -73,3 +73,34 @@ On the same cluster, in turn, in milliseconds:
 
 The nodes were the limit in the first row. The client itself used about 1.5 s of CPU, nearly all on one thread, and Go 1.8 s on several. So with idle cores and faster nodes the gap will be wider than here.
 A quarter of that time was the collector's, and under a tenth the generated encoder's, which I had expected to have to replace.
+
+## Every interface, on 32 cores
+
+`clients/conformance/check --timings` now has a column for HTTP. These are some of its 42 rows, in milliseconds, with fewer repeats than it makes by itself.
+The host's load average was 60 to 420. Go and TypeScript ran in turn, as did Java and Python, and HTTP and the commands, so compare only within those pairs.
+
+| | Go | TypeScript | Java | Python | HTTP | commands |
+|---|--:|--:|--:|--:|--:|--:|
+| One transfer | 7.4 | 6.0 | 7.9 | 6.9 | 4.1 | 25 |
+| 100,000 transfers | 1,055 | 1,212 | 979 | 2,654 | 1,116 | 11,789 |
+| 100,000 with keys | 1,361 | 2,599 | | | 1,372 | 771 |
+| Raising a hold | 4.7 | 4.3 | 6.1 | 6.7 | 4.3 | 22 |
+| A capture with a tip | 4.9 | 5.3 | 5.4 | 6.8 | 3.9 | 23 |
+| 100,000 captures of one wallet's holds | 5,362 | 4,670 | 5,153 | 7,595 | 5,900 | |
+| 1,000 lines of a statement, with details | 15 | 18 | 19 | 17 | 20 | 30 |
+| Opening 10,000 names | 144 | 160 | 149 | 171 | 121 | 221 |
+| Finding one operation | 9.1 | 12.1 | | | 8.0 | 27 |
+| Finding 100,000 | 1,799 | 2,310 | | | 2,594 | 1,557 |
+| A feed of 100,000 events | 391 | 936 | 268 | 1,701 | 3,220 | 400 |
+
+The run of Java and Python was cut short. The commands' 100,000 transfers are an import that keeps each wallet's order, and those with keys have `--any-order`.
+The widest gap that is left is the feed over HTTP. That time includes Python's parsing of each line, and was not split.
+
+`checkers/integrations/run --timings http` compared unary calls twice, each side on a new cluster:
+
+| | gRPC | JSON |
+|---|---|---|
+| One caller, median | 4.26 and 4.09 ms | 3.25 and 4.94 ms |
+| 1,000 callers, transfers a second | 46,300 and 34,800 | 31,600 and 35,400 |
+
+The noise is larger than the 0.5 ms that is asked, so the first row decides nothing.

@@ -52,6 +52,22 @@ The new rows of `clients/conformance/check --timings` were run once, for Rust, P
 Through Rust, 10,000 names open in 150 ms, but resolve in 700, since each name takes a strong read and a scan of its own. That is the worst gap, and it is not mended.
 One `find` took 10 ms where a lookup took 0.6, and 100,000 operations with one key were listed in 0.9 s.
 
+## Three gaps, looked at again
+
+These ran on a host whose load average was 80 to 360, in the everyday build, so only large ratios count. Each change acts on its own figure. The searches were among 4M operations, in two pairs of runs.
+
+| gap | cause | change | before | after |
+|---|---|---|---|---|
+| Listing a busy key | Each of nine groups read 256 decisions, of which 256 in all were kept. | A group is asked for its share, and for more only if it has most of the rows. | 2,700 and 2,900 a second | 17,600 and 10,100 |
+| The slowest search, idle | The first in a memtable sorted all its keys on the lane, while payers waited. | The lane hashes them, as it does holds. A key with 16 or more unsaved rows still causes the sort. | 1,800 and 143 ms | 59 and 46 ms |
+| Resolving 10,000 names | A name's scan weighed as much as a page, which allows one in 64 µs. | It weighs 3, not 16. | 762 to 1,766 ms | 872 to 2,063 ms |
+| The same | Each scan had a new timestamp, and so waited for a new entry in its group's log. | A call's names share one snapshot. Only an absent one needs a strong read. | 872 to 2,063 ms | 219 to 421 ms |
+
+The limit of 64 µs matched the 70 that had been measured, so I took it for the whole cause. Alone, the lower weight gained nothing. The last row could not have passed 640 ms without it.
+
+**The p99 of `find` is not fixed.** A search at a past timestamp took 1.3 to 2.1 ms at the median where a strong one took 9 to 12, so the index is a small part.
+The rest is two rounds of log entries: one to pick a timestamp that every group confirms, and one to close every group at the highest answer. One round would need leaders to answer a search directly, which is a change of protocol.
+
 ## Wrong guesses
 
 - A strong snapshot was taken to hold every outcome that had been told. But a decline can have its place a nanosecond above all that its group has closed, so `find` reads that much later.

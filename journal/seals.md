@@ -45,6 +45,11 @@ That is wider than needed, and a write-off that loses nothing causes it too.
 A local restore did not record its origin in the cluster file, so a new chain there would have proved the absence of what the old cluster had confirmed. It now does. One that an earlier release made still does not.
 Loss beyond the ledger's assumptions, as when a majority of disks is rolled back unnoticed, reaches the feed only once an operator accepts it. A seal that is made before then declares no doubt, and `--recheck` finds only the losses of what was already sealed.
 
+## Speed
+
+On a busy host of 32 cores, a seal of 2.4 million outcomes took 4.0 s, and one of a single outcome 52 ms. A receipt of absence took 20 ms, and its check 9 ms. Each was run once.
+The sort keeps 128 MiB in memory, and the index 72 bytes for each 1,024 outcomes. Its temporary files take 36 bytes more for each outcome than the result does.
+
 ## How it is checked
 
 The tree's roots are those of Certificate Transparency's test vectors. Unit tests change every character of two receipts, offer every pair of true leaves as a proof of absence, and flip or cut every byte of a file of outcomes.

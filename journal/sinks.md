@@ -43,4 +43,11 @@ Three nodes, the broker, the sink and the load shared three cores of a busy host
 - A backlog of 600,000 events took 4.4 and 3.6 s, the start included, which is 138,000 and 166,000 a second. The sink used 2.7 s of CPU. Printing the same feed took 2.5 s.
 - A webhook on loopback that did nothing took 100,000 events in 0.8 s.
 
-These cores cannot make 120,000 transfers a second, so the lag at that rate has not been measured.
+Later `checkers/integrations/run --timings kafka` offered `peak` at 120,000 a second for 12 s, once, on 32 cores whose load average was about 120. The lag is the age of each transaction's first event when a reader in Python got it.
+
+| | median | worst |
+|---|--:|--:|
+| `--by event`, the default | 0.25 s | 0.91 s |
+| `--by wallet`, which writes 2.3 times as many records | 2.85 s | 5.89 s, and growing |
+
+So `--by wallet` fell behind there, although it had stayed within 0.45 s in a run of 3 s. I did not find out whether the sink, the small broker or the reader was the limit. It cannot be split with `--part`.
