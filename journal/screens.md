@@ -29,3 +29,22 @@ Two changes on the lane came with it:
 
 - A row that the screen lets through used to leave its section and wait for a search, even if the filter's line was in the page cache. The lane now reads cached lines itself. After a miss it leaves the next 64 to searches.
 - Each turn polled every waiting search. It now stops after 256 that have not ended.
+
+## What it gained
+A quiet machine of 32 cores ran `everyday` builds of `4d755ec1` and of the first version, in turn, three times. The later build also had [windows in its merges](merges-by-windows.md). No answer was wrong.
+
+| | before | after |
+|---|---|---|
+| `hot-debit` at 1,000,000/s for 20 s: thousands confirmed a second | 780, 776, 751 | 903, 949, 949 |
+| `peak` at 900,000/s for 26 s: the lanes' ns for a transfer | 8,629, 8,171, 8,390 | 7,760, 7,828, 7,552 |
+| The same: the screens' own thread | | 36, 35, 40 |
+| The same: p99, ms | 157, 28, 47 | 31, 28, 25 |
+| That ledger with 8 MiB for filters and no page cache, at 300,000/s: reads for a transfer | 0.155, 0.171, 0.156 | 0.084, 0.085, 0.084 |
+| The same: seconds after the restart with a p99 over 1 s | 3, 3, 3 | 2, 2, 2 |
+
+Sieves fell from 17% of the hot lane to 4%. With a warm page cache and 19 reads for 100 transfers, 0.2 of those transfers left their sections, where all 19 did.
+
+## Wrong guesses
+- *A new leader should make its screen first, and its union later.* Between the two, each id that gets through still asks a dozen runs, which is about one read for every transfer. One pass now makes both.
+- *A read should count for the screen as it does for the union.* At four reads for a search, a book then waited most of a second before it began.
+- *A union's own reads are no debt, since the next would be the same.* A test waited in vain for a second union. They are also the only sign that a union is damaged, so they count a little.
