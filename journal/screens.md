@@ -48,3 +48,18 @@ Sieves fell from 17% of the hot lane to 4%. With a warm page cache and 19 reads 
 - *A new leader should make its screen first, and its union later.* Between the two, each id that gets through still asks a dozen runs, which is about one read for every transfer. One pass now makes both.
 - *A read should count for the screen as it does for the union.* At four reads for a search, a book then waited most of a second before it began.
 - *A union's own reads are no debt, since the next would be the same.* A test waited in vain for a second union. They are also the only sign that a union is damaged, so they count a little.
+
+The one pass, and searches that start a read as each ends, came after those runs. They were not timed alone.
+
+## Against the disk
+`fio` made 93,000 to 133,000 random reads a second on the shared machine, with 64 to 256 under way. On the quiet one, a ledger of 9 million ids had no memory for filters and was dropped from the page cache 30 times a second.
+It carried `uniform` at 150,000/s for 8 s with nothing missed and a p99 of 108 ms, while the disk made 99,000 reads a second. That is 74% of the best figure, in one run. The load was not raised until it failed, so **80% was not shown.**
+
+All five clients make UUIDv7 ids. A test shows that rising ids make no screen and read no filter, even with no memory for one.
+
+## What is left
+- **`hot-debit` at 1,000,000/s was still missed,** by 5 to 10%, in `everyday` builds. The hot lane is full. Checking ids is 14% of it, and over half of that is the memtables' indexes.
+- **A new leader of an aged book** must read 10 bytes for each id before it is quick, which grows with history. Only a screen that followers keep or that is saved would end that, at three times the memory or with a new file.
+- **A repeat or a lookup** in an aged book still reads the runs' filters one after another.
+- **One very high id** makes later rising ids reach its run, so a ledger that mixes the two kinds pays as for random ones.
+- **No run of 120 s** was made with these changes. At 1,500,000/s the log and checkpoints alone would write about 750 MB/s, and this disk passes about 450 MiB/s [during its slow spells](sustained-rate.md#what-the-spells-were).
