@@ -13,8 +13,21 @@ The simulator ran fresh seeds from 410,000,000 on, at commit e33a6057. A seed dr
 | 410003964 | The same. | Steps of 54 ms both ways were put back, and all masters later rebooted. It stops without those rules too. | The same. |
 | 410009804 | The same. | Five stairs of 17 ms, in sources 13 ms wide, were put back at once. It stops without those rules too. | The same. |
 | 410010300 | The same. | Steps of 28 ms both ways reached different masters, whose sources are 13 ms wide. It needed no operator before those rules. | The same. |
+| 410011108 | The same. | Five stairs of 14 ms, in sources 16 ms wide, were put back at once. It stops without those rules too. | The same. |
 
-For the last four we read the faults that were drawn, and not the masters' state.
+Those are all of the clock's in 11,975 seeds. For the last five we read the faults that were drawn, and not the masters' state.
 
 Seed 410002956 is a price of the rules for a series, since it needs no operator with all of them off. Two of them each widened its covers past the limit.
 One had added the errors of the steps to what it allows for an unheard region, which made 88 ms of a sum of 50. That was needless, and is gone. The other is needed for order, so the seed still stops.
+
+## Masters that all lie alike
+
+This came from older scripts on real processes, and not from a seed. They imitate a step of the sources with `meridian fault MASTER lie` on every master, which in 0.4.0 was the same thing to a node.
+A node now trusts a quorum of masters never to jump. Two regions whose masters shifted by 30 ms misordered, which [is mended](order-across-regions.md). This run is not:
+
+1. Of six nodes, pause two that are the majority of a group, and cut them off from the others.
+2. After 10 s, confirm a transfer A among the others. Make all masters lie by −7 s.
+3. Wake the two, and send them a transfer B in their group.
+
+B was 6.2 s below A in each of three runs. Release 0.4.0 did not confirm it, since its clocks had to join the others' after any step. With `step` in place of `lie`, B was above A.
+Both releases assume that at most `liars` masters lie. We found this after the code was closed for new protocols, and it has no test in the project.

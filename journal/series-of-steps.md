@@ -51,7 +51,7 @@ That is [the quorum of regions](order-across-regions.md) again, and ends local r
 
 ## The price
 
-Of the first 10,000 fresh seeds, five [need an operator](seeds-of-0.5.0.md), and two of those did not before. Both have sources over 12 ms wide, and large steps that are put back.
+Of 12,000 fresh seeds, six [need an operator](seeds-of-0.5.0.md), and two of those did not before. Both have sources over 12 ms wide, and large steps that are put back.
 
 A series that never reaches B widens the covers as it grows, up to about 90 ms, until it arrives or an operator settles the masters.
 If its steps could hide in B, they grow to the round trip between the regions. They grow without limit while B is not heard, and payments stop past 110 ms.
