@@ -30,4 +30,4 @@ A node now trusts a quorum of masters never to jump. Two regions whose masters s
 3. Wake the two, and send them a transfer B in their group.
 
 B was 6.2 s below A in each of three runs. Release 0.4.0 did not confirm it, since its clocks had to join the others' after any step. With `step` in place of `lie`, B was above A.
-Both releases assume that at most `liars` masters lie. We found this after the code was closed for new protocols, and it has no test in the project.
+Both releases assume that at most `liars` masters lie. We found this too late for a change of protocol, so it is a known issue.

@@ -151,6 +151,29 @@ fn nodes_that_sleep_for_long_confirm_no_transfer_below_an_earlier_one() -> Resul
     Ok(())
 }
 
+/// As above, but every master lies by as much, which is beyond the assumptions.
+#[test]
+#[should_panic(expected = "below what was confirmed")]
+fn known_bug_masters_that_all_lie_alike_let_two_sleepers_stamp_too_low() {
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, None).unwrap();
+    bank.world.run_for(ms(3_000)).unwrap();
+    bank.part(&[0, 1, 2, 3], &[4, 5], ms(60_000));
+    for node in [4, 5] {
+        bank.world.inject(Fault::Pause { node, length: ms(10_000) });
+    }
+    bank.world.run_for(ms(9_500)).unwrap();
+    let said = bank.insist(0, &bank.payment_in(0)).unwrap();
+    // This changes no clock. It only keeps the world from objecting to their readings first.
+    bank.step_all_back(Span::ZERO);
+    let fault = Some(meridian_clock::Fault::Lie(meridian_clock::Lie::Offset(ms(-7_000))));
+    for master in 0..5 {
+        bank.world.inject(Fault::Master { region: 0, master, fault, length: ms(60_000) });
+    }
+    bank.world.run_for(ms(600)).unwrap();
+    let told = bank.insist_across_cut(4, &bank.payment_in(4)).unwrap();
+    assert!(told > said, "{} below what was confirmed", said - told);
+}
+
 /// Node 0 has no good time and a fast counter. Node 1 pauses briefly, and node 2 has no fault at all.
 #[test]
 fn one_wrong_counter_does_not_prolong_a_short_pause_of_another_node() -> Result<(), Violation> {
