@@ -20,6 +20,9 @@ Those are all of the clock's in 11,975 seeds. For the last five we read the faul
 Seed 410002956 is a price of the rules for a series, since it needs no operator with all of them off. Two of them each widened its covers past the limit.
 One had added the errors of the steps to what it allows for an unheard region, which made 88 ms of a sum of 50. That was needless, and is gone. The other is needed for order, so the seed still stops.
 
+The final code, c96835b2, then ran seeds from 420,000,000 on. Of its first 4,300, none broke a promise, and 420001188 and 420001996 needed an operator.
+Both have sources over 7 ms wide and steps of 42 or 61 ms that were put back. Both needed one before the rules for a series too.
+
 ## Masters that all lie alike
 
 This came from older scripts on real processes, and not from a seed. They imitate a step of the sources with `meridian fault MASTER lie` on every master, which in 0.4.0 was the same thing to a node.
