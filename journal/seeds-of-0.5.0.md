@@ -34,3 +34,5 @@ A node now trusts a quorum of masters never to jump. Two regions whose masters s
 
 B was 6.2 s below A in each of three runs. Release 0.4.0 did not confirm it, since its clocks had to join the others' after any step. With `step` in place of `lie`, B was above A.
 Both releases assume that at most `liars` masters lie. We found this too late for a change of protocol, so it is a known issue.
+
+An outside check also stopped all payments by making every master lie by −416 ms for good. By the logs, each master heard all its peers far from its own clock, gave that up, and found no quorum for a new time. We did not check that healing the lie ends the stop.
