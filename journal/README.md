@@ -250,5 +250,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [last-check-of-0.3.0](last-check-of-0.3.0.md): real power cuts, a write-off that loses transfers, the archive, and the checks that failed.
 - [last-seeds-of-0.3.0](last-seeds-of-0.3.0.md): the fifteen of 200,000 that fail, and what made so many affordable.
 - [last-check-of-0.4.0](last-check-of-0.4.0.md): three checkers and 57 scripts after the last fix, and a `status` that waited for an unrelated process.
+- [verdicts-of-0.4.0](verdicts-of-0.4.0.md): what held, what held in part and what failed, of that release's 83 statements.
+- [check-of-0.5.0](check-of-0.5.0.md): the new features under faults, two wrong answers after write-offs, and the checker's own mistakes.
 - [long-runs-of-faults](long-runs-of-faults.md): what long runs of `chaos` and of fresh seeds found.
 - [following-the-manual](following-the-manual.md): what stopped a newcomer who ran the guides, and what was not tried.

@@ -1,6 +1,6 @@
 # The last check of 0.4.0
 
-[docs/checked.md](../docs/checked.md) has the verdicts. The first run's build was `3b788ab8`, and [the second's](#the-second-run) `6204461f`. The checker, a model, wrote none of the product.
+[verdicts-of-0.4.0](verdicts-of-0.4.0.md) has the verdicts. The first run's build was `3b788ab8`, and [the second's](#the-second-run) `6204461f`. The checker, a model, wrote none of the product.
 
 ## The runs
 79 jobs were planned, and all gave a verdict: 74 passed at first, and five failed. Two more scenarios, one script and three reruns were added.

@@ -1,0 +1,46 @@
+# The outside check of 0.5.0
+
+[docs/checked.md](../docs/checked.md) has the verdict. The checker, a model, wrote none of the product but two lines that only the simulator uses.
+
+**The problem.** The audit's load had none of the new features, and limits and names had never met a write-off, the archive or a restore. The check also had to be repeated on the final code in 15 minutes.
+So the audit gained names, keys and searches, caps, limits on debits, replaced holds, tips, details, HTTP, a webhook, exports and receipts, with 15 new planted falsehoods. A restored cluster now takes more load, and both records are checked as one. `checkers/audit/release` plays the runs.
+
+## What it found
+
+**A payment was called declined after a write-off.** One run in about ten that lose transfers showed it, among 145,000 tries. It is [fixed](bugs/deposed-leaders-decline.md).
+The rule that caught it was old. It had just never met a deposed leader with a decline in its tail, since the runs of a loss were few.
+
+**A refund that 0.4.0 posted late can count twice.** This had only been argued. The first try passed, because the simulator's 0.4.0 had two of today's rules and so never posted late. A count of late postings showed that. Without those rules it fails in the first seed. It [stays open](bugs/late-draw-counted-twice.md).
+
+**An id of the form `milliseconds << 64 | random` has exactly 32 digits,** so HTTP refused every one. That is by design, but the page on HTTP did not say so.
+
+## What was aimed at, and held
+
+| aim | size |
+|---|---|
+| Caps, limits, replacements and tips on thin wallets, through three write-offs and returning disks | 91 simulated seeds |
+| A write-off whose survivor had logged another attempt of a confirmed transfer, capture or refund | 48 simulated scenes |
+| The new features across a lossy write-off, and then a restore to another layout | 12 real runs of a loss, three with the restore |
+| The screens of ids, with 0 MiB, 1 MiB and the default for filters | 2.0 million tries |
+| Hubs, forced on among nine nodes | 2 runs |
+| Scripts of earlier bugs | 39 of 42. One passed only with Meridian's own masters in place of stock servers. Three can no longer set their scene. |
+
+The changes to the store's filters and merges, the leaders' slices and resent credits, the clock, searches and seals were read as they landed. Reading found nothing.
+Of the tests that others changed, each is as strict as before. One change of the simulator's costs [turned a failing test green](short-rows.md).
+
+## Wrong guesses, and the checker's own mistakes
+
+- **Three overdrafts after a write-off** were captures after a chargeback, which the documents allow. The rule now allows just what chargebacks took. A second reader checked that.
+- **13,545 violations across an upgrade** came from 0.4.0's references, which keep a time of their own and were 28 ms behind the recorder. That run now uses chronyd.
+- **A pause of 86 s** looked like the [unexplained one of 90 s](check-of-the-redesigns.md). But the checker had taken its closing receipts for confirmations, and the same run again had 3.5 s. The earlier pause left no record, and did not come back. Each report now gives its longest time without a confirmation.
+- **A write-off was refused** because the script changed a token at that moment. Run again, as its message says, it worked. The episode now does so after that one message, which a second reader checked.
+- **A planted falsehood was missed in CI,** since it landed in a webhook's event and not a journal.
+- **Ballast reaches no merge** within minutes, since wide transfers are limited. Copies do, as each begins with a checkpoint.
+
+## Two failures that were not traced
+
+The run with a damaged archive judges waits. It failed twice while the host had 100 to 190 runnable threads for 32 cores, with waits of 3 s and 12 s where 3 are allowed. No answer was wrong.
+In the first, the recorder itself sent only a fraction of its load. In the second it also kept its connection to a killed node for 30 s, while that node's successor answered over HTTP. So the recorder is the likely cause. With more CPU, one of those episodes waited 55 ms.
+
+## The final code
+
