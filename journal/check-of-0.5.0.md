@@ -7,7 +7,7 @@ So the audit gained names, keys and searches, caps, limits on debits, replaced h
 
 ## What it found
 
-**A payment was called declined after a write-off.** One run in about ten that lose transfers showed it, among 145,000 tries. It is [fixed](bugs/deposed-leaders-decline.md).
+**A payment was called declined after a write-off.** One of 14 runs that lose transfers showed it, among 145,000 tries. It is [fixed](bugs/deposed-leaders-decline.md).
 The rule that caught it was old. It had just never met a deposed leader with a decline in its tail, since the runs of a loss were few.
 
 **A refund that 0.4.0 posted late can count twice.** This had only been argued. The first try passed, because the simulator's 0.4.0 had two of today's rules and so never posted late. A count of late postings showed that. Without those rules it fails in the first seed. It [stays open](bugs/late-draw-counted-twice.md).
@@ -20,7 +20,7 @@ The rule that caught it was old. It had just never met a deposed leader with a d
 |---|---|
 | Caps, limits, replacements and tips on thin wallets, through three write-offs and returning disks | 91 simulated seeds |
 | A write-off whose survivor had logged another attempt of a confirmed transfer, capture or refund | 48 simulated scenes |
-| The new features across a lossy write-off, and then a restore to another layout | 12 real runs of a loss, three with the restore |
+| The new features across a lossy write-off, and then a restore to another layout | 14 real runs of a loss, two with the restore. One found the decline above. |
 | The screens of ids, with 0 MiB, 1 MiB and the default for filters | 2.0 million tries |
 | Hubs, forced on among nine nodes | 2 runs |
 | Scripts of earlier bugs | 39 of 42. One passed only with Meridian's own masters in place of stock servers. Three can no longer set their scene. |
@@ -39,8 +39,8 @@ Of the tests that others changed, each is as strict as before. One change of the
 
 ## Two failures that were not traced
 
-The run with a damaged archive judges waits. It failed twice while the host had 100 to 190 runnable threads for 32 cores, with waits of 3 s and 12 s where 3 are allowed. No answer was wrong.
-In the first, the recorder itself sent only a fraction of its load. In the second it also kept its connection to a killed node for 30 s, while that node's successor answered over HTTP. So the recorder is the likely cause. With more CPU, one of those episodes waited 55 ms.
+The run with a damaged archive judges waits. It failed twice while the host had about 70 to 190 runnable threads for 32 cores, with waits of 3.1 s and 12 s where 3 are allowed. No answer was wrong.
+In both, the recorder itself worked in fits and starts. In the second it also kept its connection to a killed node for 30 s, while that node's successor answered over HTTP. So the recorder is the likely cause. With more CPU, one of those episodes waited 55 ms.
 
 ## The final code
 
