@@ -46,13 +46,18 @@ In both, the recorder itself worked in fits and starts. In the second it also ke
 
 The build was `c96835b2`, in the profile `everyday`, and the seed 31893. All data was in memory.
 
-**The first attempt was stopped.** The host had 400 runnable threads, and all the recorders shared one session of low priority. Two runs had ended, and both failed, with no wrong answer in 765,000 tries:
+**The first attempt was stopped.** The host had 400 runnable threads, and all the recorders shared one session of low priority. Three runs had ended, and all failed, with no wrong answer in 1.5 million tries:
 
 - Twice a node that was shutting down was not seen to have handed over its groups. Once the recorder got no status from it at all.
 - Beside a rolling restart, 8 of 370 transfers were not served in time.
+- The closing export did not end within the two minutes that it shares with the sink.
 - For 30 s the recorder got no progress from a restarted node, whose log shows it leading groups meanwhile.
 
 **The second had the same seed and limits,** and gave each run its own session at ordinary priority. All 20 passed, ten at a time, in six minutes on a host of 32 cores that other work still filled. They had 9,699,670 tries and 169 episodes. The damaged archive's longest wait was 195 ms.
 So those failures go with starving the recorder, but their exact causes were not traced.
 
 The second audit passed five scenarios, with 3,050,964 tries and 420 faults. At the first attempt two more could not be played: one could not step its masters together, and another found its port taken.
+Played again, the second passed, with 278,280 tries and 139 faults.
+
+**The first ended with all payments stopped,** after 443,892 tries with no wrong answer. It steps the time as 0.4.0 saw that, by making all 15 masters tell one lie, and the last lie, of −416 ms, stays. That is beyond the assumptions, since sources now step behind their masters.
+The masters then knew no time, and were still waiting for a quorum 60 s later. Why they did not restart the time was not traced, nor whether a release of the masters ends the wait. The audit's own steps of the sources passed, in one region and in three.
