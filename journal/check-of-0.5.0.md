@@ -60,4 +60,4 @@ The second audit passed five scenarios, with 3,050,964 tries and 420 faults. At 
 Played again, the second passed, with 278,280 tries and 139 faults.
 
 **The first ended with all payments stopped,** after 443,892 tries with no wrong answer. It steps the time as 0.4.0 saw that, by making all 15 masters tell one lie, and the last lie, of −416 ms, stays. That is beyond the assumptions, since sources now step behind their masters.
-The masters then knew no time, and were still waiting for a quorum 60 s later. Why they did not restart the time was not traced, nor whether a release of the masters ends the wait. The audit's own steps of the sources passed, in one region and in three.
+The masters then knew no time, and were still waiting for a quorum 60 s later. By their logs, each heard all its peers 416 ms from its own clock, so no two agreed. Nobody checked that they recover once the lie ends. The audit's own steps of the sources passed, in one region and in three.
