@@ -57,12 +57,47 @@ The grid's is a release build of `84d7a26e`. The hubs' is an `everyday` build th
 | grid | 120,000 for 15 s | **703,068** | 617 to 908 | 1,789 | 102 |
 | hubs | 60,000 for 45 s, with faults | **465,924** | 204 to 260 | 973 | 80 |
 
-**The target is missed.** A node's writes are now the same at 600 nodes as at 180, and the cluster keeps up where it fell ever further behind. But it is slow, and takes over twice the cores.
+**These runs missed the target.** A node's writes are now the same at 600 nodes as at 180, and the cluster keeps up where it fell ever further behind. But it is slow, and takes over twice the cores.
 Nearly all the first run's misses were in one region. We did not trace them.
 
 In the last run a master lied from second 5, and a hub was killed at 13. Neither cost a miss. The worst second's p99 was 754 ms at the kill, among others of 330 to 830 before and after it.
 The merchant's region was cut off at 27, and **by our mistake the killed node was still down.** So its groups had one replica of three, and about 1% of transfers were missed from then on. The other misses were reads, which we take to have waited for those groups' open Prepares.
-So a region's loss alone has not been run with hubs at this size.
+
+## Two minutes through the faults
+Another thirty VMs ran an `everyday` build of `d067ae75` at the full 120,000/s. A master lied from second 13. A hub was killed at 28 and started at 43, and the merchant's region was cut off from 74 to the end.
+It is one run, with its three histories checked together. **Nothing was missed, and no answer was wrong.** The longest wait was 3.6 s for a transfer, and 4.0 s for a read.
+
+| | *the target* | no fault | liar | hub down | hub back | region away |
+|---|---|---|---|---|---|---|
+| a typical second's median, ms | 120 | 192 | 182 | 178 to 186 | 189 | 219 to 231 |
+| its p99, ms | 250 | 421 | 453 | 338 to 412 | 406 to 460 | 451 to 602 |
+| nodes' cores | 40 | 96 | 95 | 94 | 95 | 76 |
+
+The code was that of the runs above, as far as hubs go. These VMs lost 0.8 cores each to other guests, so we put the earlier misses down to the machines.
+
+**Where the time goes.** The peers' threads took 56 cores, the API 14 and the log 12. The network's tunnel took 60 more, and its busiest thread on a machine was 85% full or more.
+About 55 ms of the median passed outside the node. The generators' sending threads were over 90% busy too, with 200 connections or more each. The profile of a node is flat, and nearly half of it is the kernel.
+
+**What we tried.** Each setting ran for 10 s within one run, by switches in a file (commit KNOBS). The stolen time changed more than most settings did.
+
+| setting | median, ms | nodes' cores |
+|---|---|---|
+| *First run:* as it is | 188 | 91 |
+| Clients wait 12 ms between batches to a node, not 4 | 199 | 89 |
+| That, and a beat of 6 ms | 202 | 80 |
+| That wait, with groups that propose once a round, not twice | 198 | 87 |
+| That wait, with four proposals a round and shorter waits in the node | 215 | 97 |
+| *Second run, on other VMs:* as it is, while some nodes were badly starved | 212 | 94 |
+| Clients send each request to the hub of its leader's block | 173 to 177 | 77 to 80 |
+| The same to the hub's neighbour | 160 to 165 | 74 to 75 |
+| To the hub, with rounds of 12 ms | 158 to 161 | 85 |
+| To the hub, with a beat of 6 ms | 158 to 159 | 63 to 67 |
+| To the leader again, with an API thread that sleeps up to 12 ms, not 3 | 157 to 162 | 85 |
+
+Sending to hubs cuts the API's 14 cores to 5, and the trips to witnesses to a third. But it adds two hops, and the last row shows that the median gained nothing. The run's only misses, 1,664, came while the hubs' neighbours took the requests.
+It would also need rounds on nodes that have no callers. So it stays out, for a tenth of the CPU. The longer sleep saved under one core of the API's 14.
+
+**Wrong guess:** that clients' packets and witnesses were a large part of the writes. The nodes wrote to their peers as often as before.
 
 ## What it costs
 - **A hub takes twice the CPU of another node,** about 300 ms a second against 160.
