@@ -52,3 +52,6 @@ That run has 1.4 billion answers on six generators. With excerpts, the one that 
 
 Postings cover only plain transfers and present reads, and are refused for anything else. They leave open the order of writes to one wallet at the very same timestamp, since they have no identities.
 Tests compare their verdict with the whole history's, and plant each kind of wrong answer.
+
+At full size a generator took 90 to 135 s and at least 17 GB of memory for its own history, and 30 s to write 4.8 GB of postings. The merchant's judge read 6.0 GB, and a judge took 48 to 107 s.
+We took a parallel sort of small stretches to be that time. With one thread it was 68 to 90 s on other machines, which shows no gain.

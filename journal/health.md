@@ -104,7 +104,7 @@ all of a lane's links, without any one peer. Six simulated nodes with 1% lost sh
 - A caller that cannot choose its node, or ignores the hint, stays slow.
 
 ## A starved leader among peers on probation
-In a run of ten minutes on 18 shared VMs, a hot group stayed for 100 s on a node that had lost over half of its cores to other guests. Its lane wanted two to four cores, and most of the run's 4.6 million misses fell in that time.
+In a run of ten minutes on 18 shared VMs, a hot group stayed for 100 s on a node that had lost over half of its cores to other guests. Its lane wanted two to four cores, and 86% of the run's 4.6 million misses fell in that time, which included the loss of a region.
 Both followers had cores to spare. But each had stalled once in the last minute, so it was on probation, and a lead went only to a node that was well.
 
 | option | outcome |
@@ -122,4 +122,4 @@ The simulator has six nodes in three regions, and starves a leader whose followe
 | 6 | 225 to 243 | 151 to 152 |
 | 8 | 463 to 614 | 156 to 158 |
 
-Its gain on the VMs was not measured by itself. **Our first test passed without the change,** since its second late node was no follower of the leader.
+Its gain on the VMs was not measured by itself, and later runs there [still missed requests](where-the-time-goes.md#ten-minutes). **Our first test passed without the change,** since its second late node was no follower of the leader.

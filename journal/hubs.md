@@ -78,7 +78,7 @@ The code was that of the runs above, as far as hubs go. These VMs lost 0.8 cores
 **Where the time goes.** The peers' threads took 56 cores, the API 14 and the log 12. The network's tunnel took 60 more, and its busiest thread on a machine was 85% full or more.
 About 55 ms of the median passed outside the node. The generators' sending threads were over 90% busy too, with 200 connections or more each. The profile of a node is flat, and nearly half of it is the kernel.
 
-**What we tried.** Each setting ran for 10 s within one run, by switches in a file (commit KNOBS). The stolen time changed more than most settings did.
+**What we tried.** Each setting ran for 10 s within one run, by switches in a file (commit `bb37d7c8`, taken out by the next). The stolen time changed more than most settings did.
 
 | setting | median, ms | nodes' cores |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Where the time goes
 
-The main job is `peak` at 1,200,000/s on a billion wallets and 18 nodes of 8 cores, in three regions 60 ms apart. The merchant's region is cut off after 39 s, and returns 40 s later. The load lasts 153 s.
+The main job is `peak` at 1,200,000/s on a billion wallets and 18 nodes of 8 cores, in three regions 60 ms apart. The merchant's region is cut off after 39 s, and returns 40 s later. The load lasts 153 s in the first two tables, and ten minutes in the newest.
 [scale.md](../docs/scale.md#to-repeat-it) has the commands. `scripts/record.py` samples every machine and node, and `scripts/timing.py` makes the tables.
 
 ## The questions for several machines
@@ -15,6 +15,71 @@ The run of ten minutes asks them three more:
 4. Does the rate hold once the filters cover only a tenth of the ids, with a feed consumer, and when the region was away for two minutes?
 5. Which of the waits for company make up the 40 ms that a transfer spends beyond its round trip, and what does each cost to remove? One host has neither the tunnel's price for a packet nor the cores.
 6. Do three runs of three hold?
+
+## Ten minutes
+Ids are random, `--filter-mib` covers a tenth of them, and one host reads the whole feed. The region is away from second 240 to 360. Every run's six histories were checked together, and no answer was wrong.
+**The target is missed.** We meant to run 1,200,000/s three times. The first missed, so the other two looked for a rate that holds.
+
+| build | processors | offered/s | missed | medians: transfers, reads | nodes' cores | stolen from a node: mean; worst second |
+|---|---|---|---|---|---|---|
+| A rehearsal: `everyday`, `1c42e2b4` | not noted | 1,200,000 | **4,573,770** | 117, 157 | 43 | 0.9; 7.0 |
+| Release, `e33a6057` with [handovers to peers on probation](health.md#a-starved-leader-among-peers-on-probation) | Zen 3 | 1,200,000 | **2,521,919** | 119, 143 | 49 | 0.5; 5.8 |
+| The same | the same VMs | 900,000 | **7,883,908** | 123, 155 | 43 | 0.7; 6.6 |
+T3ROW
+
+The tables are of the second row. Their limits are counted as [below](#the-first-table-at-84d7a26e).
+
+| phase | the limit, s | half, 90% and all done, s | computing | sending | network stack | disk | stolen | idle | lanes: running, waiting for a core |
+|---|---|---|---|---|---|---|---|---|---|
+| start | 0.5 | 3, 3, 3 | 1% | 1% | 5% | 0% | 4% | 89% | 0%, 0% |
+| opening the wallets | 1.7 | 31, 31, 31 | 22% | 3% | 15% | 4% | 7% | 48% | 26%, 6% |
+| load | 603.06 | 604.5, 604.5, 604.5 | 26% | 4% | 20% | 6% | 6% | 39% | 33%, 15% |
+| failover | 0.25 | all within 1.6 | 31% | 3% | 20% | 8% | 7% | 30% | 37%, 20% |
+| catching up | 3.9 | 63, 110, 110 | 17% | 3% | 17% | 10% | 17% | 36% | 21%, 12% |
+
+| | the limit | before the cut | failover, 5 s | region away | catching up |
+|---|---|---|---|---|---|
+| decided/s | about 40M | 1,212,000 | 1,113,000 | 1,208,000 | 1,211,000 |
+| missed/s, with reads | 0 | 188 | 60,000 | 14,600 | 2,600 |
+| a typical second's median, ms | 62 | 115 | 199 | 143 | 132 |
+| its p99 of those answered, ms | 62 | 194 | 5,702 | 259 | 256 |
+| mean time in the node, ms | 62 | 102 | 159 | 120 | 113 |
+| of that, until it has a timestamp | 0 | 12 | 19 | 13 | 13 |
+| of that, one sync; commit-wait | 0.2; 0 | 0.9; 0 | 1.0; 0 | 0.9; 0 | 1.0; 0 |
+| CPU for a transfer and its read, µs | 2.1 | 42 | 43 | 33 | 44 |
+| its frames; its writes to peers | 0.085; 0.085 | 1.73; 0.18 | 1.17; 0.12 | 1.03; 0.09 | 1.28; 0.13 |
+| its bytes to peers; to disks | 136; 410 | 520; 758 | 384; 710 | 332; 728 | 514; 1,264 |
+| handovers | | 21 | 2 | 14 | 39 |
+
+**Why the last were last.** Only catching up has a tail. The slowest returning nodes took 110 s against a median of 63, and the last of them lost no more to other guests than the rest. We did not trace that.
+The misses came in six bursts of 5 to 12 s. One was the failover. In the largest, one survivor lost 4.3 cores while it led six groups, and its only partner was full too.
+
+**What stands in the way.**
+1. **One slow leader makes healthy lanes refuse.** At 900,000/s two machines lost over half of their cores, and 7.4M requests were missed in 14 s. Nodes whose busiest lane was a third full refused 8,000 to 24,000 a second as `lasting`, and the clients then gave up their excess.
+   We think that a lane's queue for the slow leader makes it call all its load an overload. We did not show that, and no test pins it. This is the first thing to mend.
+2. **A starved node keeps its groups for too long.** There it took 12 s, since a busy node lends to another region only if it is three times as full. The rehearsal found another cause, which is mended.
+3. **Most of the cost is not for the rows.** A quarter less load took an eighth less CPU. On other VMs, 400,000/s took 29 cores and 1,200,000/s took 49. A frame carries about seven messages, and the lanes' profile is flat.
+4. **A partition of the feed tops out.** Six partitions read about 135,000 events a second each, and ended 270 s behind. Eighteen read about 65,000 each and fell 111 s behind, but kept up at 900,000/s.
+
+The age of the ledger did not show. The rehearsal's last 100 s had its best median, with 120M transfers on each node. The filters on disk were in the page cache, though.
+
+### The waits for company
+The median is 40 ms or more over the round trip, and every wait in a node is a part of its period of 12 ms. So we changed them under load, for 8 s each, by switches in a file (commit `bb37d7c8`, taken out by the next).
+These VMs lost 1.5 cores each to other guests, and the worst 5.5. Each figure is from one run, on 40M wallets.
+
+| period, ms | other changes | at 400,000/s: median ms; nodes' cores | at 1,200,000/s |
+|---|---|---|---|
+| 12 | none: clients wait 4 ms between batches | 118; 29 | 147; 49 |
+| 12 | clients wait 1 ms, as in all rows below | 118; 29 | 139; 48 |
+| 12 | no gap between packets to a peer | 123; 30 | 147; 48 |
+| 12 | that, and most other waits halved | 116; 34 | 158; 52 |
+| 6 | | 108; 36 | 153; 56 |
+| 6 | no gap | 111; 36 | 148; 56 |
+| 6 | no gap, and shorter waits | 113; 40 | 168; 57 |
+| 3 | | 108; 42 | 163; 59 |
+
+**Wrong guess:** that 20 ms lay in those waits. A shorter period gains 10 ms at a third of the load, and nothing at the full load, where it also missed far more. The threads wait for cores, so more wake-ups undo what shorter waits gain. The waits stay.
+A lower priority for the nodes, to favour the tunnel, changed nothing. Three lanes took 35 cores and four 39, but both missed more than six.
 
 ## The second table
 This is a release build with a day's work on the rows' path and on rounds, in the same shape. **The job held.** It confirmed 1,134,000/s and missed nothing, and the longest wait was 1.6 s. The six histories were checked together, and no answer was wrong.
