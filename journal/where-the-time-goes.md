@@ -18,14 +18,14 @@ The run of ten minutes asks them three more:
 
 ## Ten minutes
 Ids are random, `--filter-mib` covers a tenth of them, and one host reads the whole feed. The region is away from second 240 to 360. Every run's six histories were checked together, and no answer was wrong.
-**The target is missed.** We meant to run 1,200,000/s three times. The first missed, so the other two looked for a rate that holds.
+**The target is missed.** We meant to run 1,200,000/s three times. The first missed, so the other two looked for a rate that holds. 600,000/s did, once, with a longest wait of 1.8 s.
 
 | build | processors | offered/s | missed | medians: transfers, reads | nodes' cores | stolen from a node: mean; worst second |
 |---|---|---|---|---|---|---|
 | A rehearsal: `everyday`, `1c42e2b4` | not noted | 1,200,000 | **4,573,770** | 117, 157 | 43 | 0.9; 7.0 |
 | Release, `e33a6057` with [handovers to peers on probation](health.md#a-starved-leader-among-peers-on-probation) | Zen 3 | 1,200,000 | **2,521,919** | 119, 143 | 49 | 0.5; 5.8 |
 | The same | the same VMs | 900,000 | **7,883,908** | 123, 155 | 43 | 0.7; 6.6 |
-T3ROW
+| `everyday`, `c96835b2` | the same VMs | 600,000 | 0 | 110, 123 | 38 | 0.6; 5.8 |
 
 The tables are of the second row. Their limits are counted as [below](#the-first-table-at-84d7a26e).
 
@@ -56,9 +56,9 @@ The misses came in six bursts of 5 to 12 s. One was the failover. In the largest
 
 **What stands in the way.**
 1. **One slow leader makes healthy lanes refuse.** At 900,000/s two machines lost over half of their cores, and 7.4M requests were missed in 14 s. Nodes whose busiest lane was a third full refused 8,000 to 24,000 a second as `lasting`, and the clients then gave up their excess.
-   We think that a lane's queue for the slow leader makes it call all its load an overload. We did not show that, and no test pins it. This is the first thing to mend.
+   By the code, a lane has one count of strain for all its leaders, so a queue for a slow one can make it shed the others' queues too. We did not show that this was the cause, and no test pins it. This is the first thing to mend.
 2. **A starved node keeps its groups for too long.** There it took 12 s, since a busy node lends to another region only if it is three times as full. The rehearsal found another cause, which is mended.
-3. **Most of the cost is not for the rows.** A quarter less load took an eighth less CPU. On other VMs, 400,000/s took 29 cores and 1,200,000/s took 49. A frame carries about seven messages, and the lanes' profile is flat.
+3. **Most of the cost is not for the rows.** Half the load took three quarters of the CPU. On other VMs, 400,000/s took 29 cores and 1,200,000/s took 49. A frame carries about seven messages, and the lanes' profile is flat.
 4. **A partition of the feed tops out.** Six partitions read about 135,000 events a second each, and ended 270 s behind. Eighteen read about 65,000 each and fell 111 s behind, but kept up at 900,000/s.
 
 The age of the ledger did not show. The rehearsal's last 100 s had its best median, with 120M transfers on each node. The filters on disk were in the page cache, though.
