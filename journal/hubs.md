@@ -22,6 +22,7 @@ One host delays frames between regions on a thread of its own, whose wake-ups hi
 1. Nine machines with 20 nodes each are asked what a node's 200 transfers a second cost with each beat and period, and what that does to latency.
 2. Thirty are then asked whether that holds at 600 nodes, through faults.
 3. That run left a killed node down by mistake. So thirty are asked again whether 600 nodes lose requests to a region's loss, and where the misses without a fault come from.
+4. Nodes now wake less often when idle, so thirty are asked what the release's own code costs there.
 
 ## 180 nodes
 These are single runs of 6 to 8 s at 36,000/s, in this order, on nine shared VMs of 8 cores. None missed a request, and each generator checked its own history. Figures are for one node and one second, and latencies are the range over the three regions.

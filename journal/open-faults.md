@@ -4,6 +4,7 @@ The bugs that have been shown, and are not mended, are [the known issues](../doc
 This page has the rest. Most of it comes from reading the code or from one run, and has not been tried again since its entry was written.
 
 ## Could stop or slow something
+- **Two starved machines of 18 made the healthy nodes refuse,** and [7.4M requests were missed in 14 s](where-the-time-goes.md#ten-minutes). We suspect a lane's one count of strain for all its leaders. No test shows it.
 - 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.
 - In one of 288 seeds in which a node kept losing archived objects amid other faults, a refund never ended. It was not traced.
 - `status` can call a node whole for a minute after [it has lost the archive's store](bugs/leader-without-the-store.md).
