@@ -44,6 +44,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [escrow](escrow.md): claims on a balance in place of locks.
 - [operations](operations.md): holds, refunds, terms and deadlines as one kind of step.
 - [names-and-keys](names-and-keys.md): wallets under names with no directory, and an index of keys in each group.
+- [seals](seals.md): signed hash trees over a period, and what a receipt can prove.
 - [contention](contention.md): busy wallets near zero, and why they are drained in one go.
 - [replacing-holds](replacing-holds.md): raised holds, tips, and the details of a line.
 - [riding](riding.md): spending a credit before it is decided, and declining in the recent past.
@@ -149,6 +150,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [history-in-parts](history-in-parts.md): history that merges do not write again.
 - [audits-of-the-past](audits-of-the-past.md): old instants from the runs' totals.
 - [stalls-in-the-books](stalls-in-the-books.md): how rows are best fetched, and what that did not gain.
+- [screens](screens.md): one filter for all of a book's runs.
+- [merges-by-windows](merges-by-windows.md): merging many rows at a time.
 - [unsaved-tallies](unsaved-tallies.md): a list in place of a tree.
 
 **The node**
@@ -169,6 +172,9 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [bytes-to-the-front](bytes-to-the-front.md): requests as bytes, replies as words, and callers who wait.
 - [shape-of-a-node](shape-of-a-node.md): what lanes, groups and threads cost in a round.
 - [fewer-wake-ups](fewer-wake-ups.md): gathered replies, longer rounds and reused blocks.
+- [quicker-rounds](quicker-rounds.md): where a round waits, and what shorter waits cost.
+- [waiting-callers](waiting-callers.md): fewer threads for a crowd of unary callers.
+- [idle-nodes](idle-nodes.md): what wakes a node that has nothing to do.
 - [callers-that-wait](callers-that-wait.md): designs for unary callers, none of which was kept.
 - [overload-at-the-door](overload-at-the-door.md): overload from many small callers.
 
@@ -214,6 +220,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 **Measurements**
 - [load-generator](load-generator.md): a load that cannot hide a stall.
 - [performance-of-0.1.0](performance-of-0.1.0.md): the benchmarks of 0.1.0 and the versions before it, with their plots.
+- [performance-before-0.5.0](performance-before-0.5.0.md): the benchmarks of 0.3.0, the earlier targets, and PostgreSQL.
 - [against-tigerbeetle](against-tigerbeetle.md): where TigerBeetle was ahead of 0.1.0 on one machine, and where behind.
 - [main-job](main-job.md): a decline's second round, a period that flapped, and why 600,000 a second does not last.
 - [a-billion-wallets](a-billion-wallets.md): opening them, what they cost a node, and checking histories where they are.

@@ -50,7 +50,7 @@ The host was busier in the first run, and the two changes were not measured apar
 Sizing each page by the last round was written and dropped before it ran: it was only needed because a page was charged as full until it came. Now the feed pays afterwards.
 In a profile of the nodes, the thread that merges and sends took 1.3% of their time.
 
-On a quiet 32-core VM both targets [are met](../docs/performance.md#the-feed), at `f3e40a8c`. Six consumers at 600,000 a second cost the nodes 3 to 16% more CPU.
+On a quiet 32-core VM both targets [are met](performance-before-0.5.0.md#the-feed), at `f3e40a8c`. Six consumers at 600,000 a second cost the nodes 3 to 16% more CPU.
 
 ## Statements, newest first
 

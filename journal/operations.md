@@ -91,7 +91,7 @@ a capture of one currency and then the rest, and deadlines in the past and at th
 
 ## What `peak` has lost
 
-[The last comparison](../docs/performance.md#the-present-version) with 0.1.0, at `b14e3500`, shows no loss of CPU: +1% for each core at 120,000/s, and +11% at 600,000/s, by the medians.
+[The last comparison](performance-before-0.5.0.md) with 0.1.0, at `b14e3500`, shows no loss of CPU: +1% for each core at 120,000/s, and +11% at 600,000/s, by the medians.
 At 120,000/s a transfer's median is 6% longer, and its p99 was higher in all three pairs. Much else has changed since 0.1.0, and the cause was not traced.
 
 That host was busy, so its figures are worse than these, which they replaced in the manual. They are from earlier builds, on quieter hosts, with runs of 10, 12 and 3 s.
@@ -126,5 +126,5 @@ Light loads and many groups ran with `--seconds 2 --warmup 1`, and not in turn w
 
 ## The run of `cards` that took 490 ms
 
-It did not come back in [three runs](../docs/performance.md#holds) of 30 s at `e53173a8`, where no measured second had a p99 above 26 ms. The bad run was 50 s long, so a later stall is not ruled out.
+It did not come back in [three runs](performance-before-0.5.0.md#holds) of 30 s at `e53173a8`, where no measured second had a p99 above 26 ms. The bad run was 50 s long, so a later stall is not ruled out.
 A profile of three groups of the same size, for 60 s, showed no function that kept a lane for 10 ms. It would not show a wait for the disk.

@@ -22,7 +22,7 @@
 - The comparison is with 0.4.0, so it also pays for the parity and notes that were added since. Votes and commits of single rows have lost their prefetching.
 
 **The profile,** taken later, showed stalls: first touches of cold memory, blocks that another thread had freed, and a fixed cost for each lane's round. Work on those, in [the shape of a node](shape-of-a-node.md), [its rounds](fewer-wake-ups.md), [the front](bytes-to-the-front.md), [the leaders](dense-leaders.md) and [the books](stalls-in-the-books.md), raised the meter's instructions by 7.5% and cut the time.
-[Performance](../docs/performance.md#the-present-version) has every run of this second comparison.
+[Performance](performance-before-0.5.0.md#midway-to-050) has every run of this second comparison.
 
 | case | the new median over 0.4.0's | the aim |
 |---|---|---|
