@@ -41,11 +41,22 @@ These are single simulated runs at 400,000/s with 18 groups, with the changes ab
 
 Going to the head delays the requests that have stood there for just as long. That design is the commit "engine: let requests that waited at a lost node go first", and the next commit takes it out.
 Sending the new leader 16,384 rows in each sweep, and not 1,024, changed the wait by under 10 ms there, where the lanes are the limit.
-A real lane takes packed rows much faster, and by our count 8,000 of them could wait 80 ms for their portions. So the portion is now 4,096 packed rows. **That came after the runs above, and was not timed.**
+A real lane takes packed rows much faster, and by our count 8,000 of them could wait 80 ms for their portions. So the portion is now 4,096 packed rows. That came after the runs above, and was not timed by itself.
+
+## The final build
+These are release builds in turn on the quiet machine, with all the other changes of the release. The figures are the longest waits, in ms. The host took about a minute of CPU from each of the final build's first two sets of runs.
+
+| | 0.4.0 | the final build |
+|---|---|---|
+| Killed at 400,000/s | 261, 255, 253 | 288, 302, 264 |
+| Killed at 600,000/s | | 347, 355, 311 |
+| Paused at 600,000/s | | 346, 335, 393 |
+
+**So a kill costs more than in 0.4.0,** by 4 to 18% at the same rate. It also costs about 40 ms more than in the first table. The host, the shorter rounds and the larger portion all changed in between, and we do not know which it was. The portion shows no gain.
 
 ## What stands in the way
-**The promise is still missed, by 23 to 68 ms.** In the simulator new leaders serve after 140 ms, and a round then takes 20 to 35 ms, since they start with all the backlog.
+**The promise is still missed, by up to 105 ms for a kill and 143 for a pause.** In the simulator new leaders serve after 140 ms, and a round then takes 20 to 35 ms, since they start with all the backlog.
 The last transfers there were those that the dead leader had begun and its successor had to abort. They need three rounds of replication one after another, and a hasty one that is aborted needs as many.
-Ending an inherited attempt and beginning the next in one entry would save one round. A pause costs more than a kill, since the client takes 130 ms to leave the node, and its requests then join the end of the queue. It was not measured on real nodes.
+Ending an inherited attempt and beginning the next in one entry would save one round. A pause costs more than a kill, since the client takes 130 ms to leave the node, and its requests then join the end of the queue.
 
 The simulator is a poor guide to this now. It charges a packed row as much as a single one, and half of its lanes unpack rows at random even in `sim --load`.

@@ -18,6 +18,6 @@ The slowest had been sent once, to a node that survived, and had waited there. S
 
 Wider windows of admission after a failover were not tried. A shorter silence or lease would bring needless elections on a busy host.
 
-**With sections** the top rate is higher, and real nodes at 600,000 a second wait for 273 to 318 ms. [A later entry](../new-leaders.md) has what was built and tried for that.
+**With sections** the top rate is higher, and real nodes at 600,000 a second wait for 311 to 355 ms after a kill, and up to 393 after a pause. [A later entry](../new-leaders.md) has what was built and tried for that.
 
 **The test** is `known_bug_a_kill_under_a_heavy_load_costs_over_a_quarter_of_a_second`, in `crates/sim/tests/nodes/failover.rs`.
