@@ -2,6 +2,15 @@
 
 The simulator ran fresh seeds from 410,000,000 on, at commit e33a6057. A seed draws another run when the code changes, so replay these there.
 
+## Replication
+
+Both seeds that tripped a check here were faults of the oracle. A second reader agreed that each change is as strict as before.
+
+| seed | the check | the cause | what was done |
+|---|---|---|---|
+| 410001144 | A replica applied another entry than was committed. | A leader's memory was rolled back, and it wrote a second entry 7. Its disk was then rolled back to a copy with the first. The oracle still took it to have the second. | Each copy of a disk remembers which of two rival entries it has. |
+| 410005504 | An entry was committed on two replicas of four. | A third had saved and acknowledged it, and was then damaged and refilled. The starved leader counted the acknowledgement seconds later. That is the group's one bad disk. | A damaged copy counts for what it had, as a lost disk does. |
+
 ## The clock
 
 | seed | what happened | the cause | what was done |

@@ -33,4 +33,7 @@
 | 1,000 callers, for each core-second | **0.68** | no worse |
 | 600,000/s, the median | **1.21** | no worse |
 
-The leaders' changes, the front's second step and the final rule for rounds were not compared by themselves on a quiet machine, so only their sum is accepted.
+The release's code, `c96835b2`, was compared a third time, and [the manual](../docs/performance.md#the-results) has those runs. It has [quicker rounds](quicker-rounds.md), which give back some CPU for latency, and [fewer threads for a crowd](waiting-callers.md).
+At 600,000/s it confirms 1.66 times as many for each core-second as 0.4.0, with a median that is no longer worse. 1,000 callers cost the same as in 0.4.0, at 1.8 times the rate. `cards` gains 1.94 times. Its p99 is a fifth worse, and the wait after a kill an eighth.
+
+In the second comparison, the leaders' changes, the front's second step and the final rule for rounds were not compared by themselves on a quiet machine, so only their sum is accepted.
