@@ -100,6 +100,13 @@ It would also need rounds on nodes that have no callers. So it stays out, for a 
 
 **Wrong guess:** that clients' packets and witnesses were a large part of the writes. The nodes wrote to their peers as often as before.
 
+## The release's own code
+An `everyday` build of `c96835b2` had the same load and faults on other VMs, which lost 1.4 cores each. **It missed requests.** The histories were checked together, and no answer was wrong.
+By our mistake we gave the machines back with only one generator's report, that of the merchant's region. It missed 779 requests, from 5 s before the cut to 22 s after it, and its median was 501 ms.
+Before the cut the nodes took 100 cores, handed over 6 groups a second where the first run had 2, and sent about 30,000 requests a second again where it had 400.
+
+5. That may be the machines or the code. So thirty are asked to run both builds in turn.
+
 ## What it costs
 - **A hub takes twice the CPU of another node,** about 300 ms a second against 160.
 - **A hub's death or slowness delays more requests** than another node's, since a seventh of a region's frames pass it. They wait no longer than for a dead leader.
