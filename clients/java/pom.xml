@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>meridian</groupId>
   <artifactId>meridian-client</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>The Java client of Meridian, a clock-and-transaction service for payments</description>
   <licenses><license><name>MIT</name></license></licenses>
 

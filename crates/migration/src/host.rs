@@ -42,7 +42,7 @@ pub fn migrate(cluster: &ClusterFile, names: &[&str]) -> Result<(Vec<Migrated>, 
     }
 
     // Before the labels, after which a repeated migration would no longer look at these times.
-    let old = folders.iter().filter(|it| it.2.as_ref().is_some_and(is_old));
+    let old = folders.iter().filter(|it| it.2.as_ref().is_some_and(is_before_28));
     let used = old.map(|it| PastFile::new(&it.3, &cluster.id).read().time).max();
     let (_, notes) = cluster.migrate_time(used.unwrap_or_default())?;
     if cluster.is_local() {
@@ -66,6 +66,11 @@ fn is_old(folder: &StoppedFolder) -> bool {
     folder.format() < FORMAT
 }
 
+/// From then on, masters keep their own ceilings, and a label has all of the cluster's origin.
+fn is_before_28(folder: &StoppedFolder) -> bool {
+    folder.format() < 28
+}
+
 fn open(cluster: &ClusterFile, node: NodeId, path: &Path) -> Result<Option<StoppedFolder>> {
     let whose = format!("the data folder {}", path.display());
     let label = meridian_node::label(cluster, node);
@@ -77,7 +82,7 @@ fn open(cluster: &ClusterFile, node: NodeId, path: &Path) -> Result<Option<Stopp
         locked => locked?,
     };
     if let Some(earlier) = cluster.remembered_in(path).filter(|_| folder.is_some()) {
-        match folder.as_ref().is_some_and(is_old) {
+        match folder.as_ref().is_some_and(is_before_28) {
             true => cluster.check_unedited_before_migration(&earlier, &whose)?,
             false => cluster.check_unedited(&earlier, &whose)?,
         }

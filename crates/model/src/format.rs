@@ -9,6 +9,6 @@
 pub type Format = u32;
 
 /// Rises once in each release that changes what nodes store or send each other.
-pub const FORMAT: Format = 28;
+pub const FORMAT: Format = 29;
 
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");

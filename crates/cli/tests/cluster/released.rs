@@ -280,6 +280,17 @@ fn a_cluster_of_format_27_opens_whole_with_its_archive_and_its_cursors_resume() 
     released.assert_hold_is_open();
 }
 
+#[test]
+fn a_cluster_of_format_28_opens_whole_with_its_archive_and_its_cursors_resume() {
+    let mut released = Released::unpack(28);
+    released.use_archive();
+    released.run("node --name node0").fails(1, "meridian migrate");
+    assert!(released.migrate().succeeds().contains("had format 28"));
+    released.assert_whole();
+    released.assert_feed_resumes();
+    released.assert_hold_is_open();
+}
+
 /// Release 0.3.0 founded it, and release 0.4.0 ran it in that one's format.
 #[test]
 fn a_cluster_that_was_left_in_format_26_opens_whole_and_takes_what_that_lacked() {
@@ -293,8 +304,8 @@ fn a_cluster_that_was_left_in_format_26_opens_whole_and_takes_what_that_lacked()
 }
 
 #[test]
-fn the_backups_of_release_0_4_0_restore_its_answers() {
-    for format in ["27", UNFINISHED] {
+fn the_backups_of_earlier_releases_restore_their_answers() {
+    for format in ["28", "27", UNFINISHED] {
         let mut released = Released::unpack(format);
         let place = released.folder.path().join("backup");
         meridian(&format!("backup verify --from {}", place.display())).succeeds();

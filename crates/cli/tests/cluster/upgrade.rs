@@ -1,4 +1,4 @@
-//! Upgrades. Those from the release before this one need its program, which `.ci/upgrade` builds.
+//! Upgrades. Those from an earlier release need its program, which `.ci/upgrade` builds.
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -219,13 +219,23 @@ fn move_references_ahead(file: &ClusterFile, nanos: i64) {
 fn time_never_goes_back_across_the_upgrade_and_keeps_an_offset_only_if_it_was_ahead() {
     const DAY_S: u32 = 86_400;
     let day = Span::from_secs(DAY_S.into());
-    for ahead_by in ["nothing", "the references", "an offset"] {
+    let old =
+        Command::new(std::env::var_os("MERIDIAN_PREVIOUS").unwrap()).arg("--version").output();
+    let causes = match Ran(old.unwrap()).succeeds().contains("0.4.0") {
+        true => &["nothing", "the references", "an offset"][..],
+        false => &["nothing", "a floor"],
+    };
+    for &ahead_by in causes {
         let mut hosts = Hosts::of_the_previous_release("--nodes 3");
         hosts.cluster.fleet.stop_all().unwrap();
         let mut file = hosts.cluster.fleet.cluster().clone();
         match ahead_by {
             "the references" => move_references_ahead(&file, day.as_nanos()),
             "an offset" => file.settings.time_offset_s = DAY_S,
+            "a floor" => {
+                let floor = meridian_timekeeper::system_time() + day;
+                file.settings.time_floor_s = (floor.as_nanos() / 1_000_000_000) as u32;
+            }
             _ => {}
         }
         file.save().unwrap();

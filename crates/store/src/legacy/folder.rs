@@ -17,7 +17,7 @@ pub struct StoppedFolder {
 }
 
 impl StoppedFolder {
-    /// Changes nothing. An absent or empty folder gives None. One of an earlier format must have `old_label`.
+    /// Changes nothing. An absent or empty folder gives None. One from before format 28 must have `old_label`.
     pub fn lock(path: &Path, label: &Label, old_label: &Label) -> Result<Option<Self>, OpenError> {
         let host = system::linux();
         let failed = |error| OpenError::Failed { folder: path.into(), error };
@@ -30,7 +30,7 @@ impl StoppedFolder {
             return Ok(None);
         }
         let found = folder.label()?;
-        let (format, label) = (found.format, if found.format < FORMAT { old_label } else { label });
+        let (format, label) = (found.format, if found.format < 28 { old_label } else { label });
         found.check(label)?;
         Ok(Some(Self { folder, format, label: label.clone() }))
     }
@@ -47,7 +47,7 @@ impl StoppedFolder {
             false => RestoreRecord::open(host.clone(), path)?.write_incomplete(),
         };
         // Before format 27, nothing would show that the log has lost its newest file.
-        if self.format < FORMAT {
+        if self.format < 28 {
             doubt_unnoted_log().map_err(|error| self.folder.failed(error))?;
         }
         // Both are made sound first, so that one can stand in while the other is replaced.
