@@ -253,10 +253,17 @@ fn with_currencies(
     original: Option<&Original>,
 ) -> Result<Vec<ResolvedLeg>, Invalid> {
     let resolve = |&AskedLeg { wallet, change, currency }| {
-        let currency = currency.or_else(|| Some(original?.leg(wallet)?.currency));
-        ResolvedLeg { wallet, change, currency: currency.unwrap_or(default) }
+        match (original.and_then(|it| Some(it.leg(wallet)?.currency)), currency) {
+            // The wallet's group would take a step in another currency for a sign that it has lost the wallet.
+            (Some(holds), Some(expected)) if holds != expected => {
+                Err(Invalid::WrongCurrency { wallet, holds, expected })
+            }
+            (holds, asked) => {
+                Ok(ResolvedLeg { wallet, change, currency: asked.or(holds).unwrap_or(default) })
+            }
+        }
     };
-    let legs: Vec<_> = legs.iter().map(resolve).collect();
+    let legs = legs.iter().map(resolve).collect::<Result<Vec<_>, _>>()?;
     match imbalances(&legs).next() {
         Some((currency, sum)) => Err(Invalid::UnbalancedCurrency { currency, sum }),
         None => Ok(legs),
@@ -311,4 +318,31 @@ fn a_capture_without_legs_takes_no_side_of_an_exchange_whose_other_side_is_not_r
     };
     let exceeded = Some((1, Reason::Exceeded));
     assert_eq!([0, 9, 10].map(decline), [exceeded, exceeded, None]);
+}
+
+#[test]
+fn no_draw_is_planned_in_another_currency_than_its_original_has_on_that_wallet() {
+    let [euros, dollars] = [*b"EUR", *b"USD"].map(Currency);
+    let legs = |payee, it| {
+        [(1, -5), (payee, 5)].map(|(wallet, change)| AskedLeg {
+            wallet,
+            change,
+            currency: Some(it),
+        })
+    };
+    let request = |kind| Transfer::of_kind(1, None, kind, None, "".into()).unwrap();
+    let expiry = Expiry::At(Timestamp::MAX);
+    let placed = plan(&request(Kind::Hold { legs: legs(2, euros).into(), expiry }), euros, None);
+    let placed = placed.unwrap().transfer;
+    let (hold, original) =
+        (placed.identity, Original::new(&placed, Timestamp::ZERO, euros).unwrap());
+    let legs = || legs(3, dollars).into();
+    for draw in [
+        Kind::Capture { hold, legs: legs(), keeps_rest: false },
+        Kind::CaptureWithTip { hold, legs: legs() },
+        Kind::Replace { hold, legs: legs(), expiry },
+    ] {
+        let wrong = Invalid::WrongCurrency { wallet: 1, holds: euros, expected: dollars };
+        assert_eq!(plan(&request(draw), euros, Some(&original)), Err(wrong));
+    }
 }
