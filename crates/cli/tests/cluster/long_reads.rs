@@ -393,3 +393,29 @@ fn an_audit_has_every_currency_although_they_do_not_fit_in_one_message() {
         assert_eq!(audit.unwrap().totals.len() as u64, count);
     }
 }
+
+#[test]
+fn the_console_calls_a_statement_refused_while_the_group_of_a_payer_is_down() {
+    let (mut cluster, groups) = five_nodes(1, 12);
+    let mut pairs = (0..groups.len()).flat_map(|a| (0..groups.len()).map(move |b| (a, b)));
+    let only_in = |a: usize, b: usize| {
+        groups[a].iter().filter(|it| !groups[b].contains(it)).copied().collect::<Vec<_>>()
+    };
+    let (payers, payees) = pairs.find(|&(a, b)| only_in(a, b).len() == 2).unwrap();
+    let sharding = cluster.fleet.cluster().sharding();
+    let [payer, payee] = [payers, payees]
+        .map(|group| (1..200).find(|&it| sharding.group_of(it) as usize == group).unwrap());
+    cluster.pay(1, &[(payer, -5), (payee, 5)]);
+    let address = &cluster.fleet.cluster().nodes[usize::from(groups[payees][0])].http;
+    let url = format!("http://{address}/v1/wallets/{payee}/statement?limit=9&with_references=true");
+    let auditor = token(&cluster, Role::Auditor);
+    let ask = || {
+        let mut curl = std::process::Command::new("curl");
+        let said = curl.args(["--silent", "--oauth2-bearer", &auditor, &url]).output().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&said.stdout).unwrap()
+    };
+    eventually("it is served", || ask()["lines"].is_array());
+    only_in(payers, payees).iter().for_each(|it| cluster.fleet.kill(&format!("node{it}")).unwrap());
+    let answer = ask();
+    assert_eq!(answer["status"], "refused", "{answer}");
+}

@@ -215,6 +215,11 @@ fn the_console_finds_payments_and_wallets_in_a_browser() {
     let older = shows(&link(&wallet, "Older lines"), &[UUID, ">hold<", ">@shop<"]);
     shows(&link(&older, "2"), &[">open<", "left to capture"]);
     shows("/find?q=shop", &[">merchant<", ">29 EUR<"]);
+    cluster.run("open --name 1 --class digits --balance 77").succeeds();
+    shows("/find?q=1", &[">digits<", ">77 EUR<", "?wallet=1\">1<"]);
+    cluster.run("hold --id 40 --expires 1h @1:-50 @shop:50").succeeds();
+    cluster.run("hold --id 41 --expires 1h --replaces @1:40 @1:-73 @shop:73").succeeds();
+    shows("/find?q=1:41", &[">replaces<", ">40<", ">23<", ">73<"]);
     shows("/find?q=%3Cb%3Enobody", &["Nothing was found."]);
 
     let page =

@@ -30,9 +30,8 @@ async function learnNames(wallets) {
   }
 }
 
-/** The wallet that a number, a name or @NAME stands for, if any. */
-async function walletOf(word) {
-  if (/^\d+$/.test(word)) return word;
+/** The wallet that has this name, with or without an @, if any. */
+async function walletNamed(word) {
   const named = word.includes(",") ? null : await get("resolve", { names: word.replace(/^@/, "") });
   return named?.wallets[0]?.wallet;
 }
@@ -67,7 +66,8 @@ function table(headings, rows) {
 
 // Payments.
 
-const originalOf = (request) => request?.capture?.hold ?? request?.void?.hold ?? request?.transfer?.refunds;
+const originalOf = (request) =>
+  request?.capture?.hold ?? request?.void?.hold ?? request?.hold?.replaces ?? request?.transfer?.refunds;
 
 function walletsIn({ transfer, operation }) {
   return [transfer.owner, originalOf(operation?.request)?.owner, ...transfer.legs.map((leg) => leg.wallet)];
@@ -77,7 +77,7 @@ function operationCard({ transfer, outcome, operation, remainder }) {
   const [request, isConfirmed] = [operation?.request, outcome.status === "confirmed"];
   const original = originalOf(request);
   const kind = ["hold", "capture", "void", "amendment"].find((it) => request?.[it]) ?? (original ? "refund" : "transfer");
-  const heldChange = (step) => ({ reserve: step?.amount, release: `-${step?.amount}` })[step?.action];
+  const heldChange = (step) => ({ reserve: step?.amount, replace: step?.amount, release: `-${step?.amount}` })[step?.action];
   const legs = transfer.legs.map(({ wallet, change }, at) => {
     const [step, left] = [operation?.steps[at], remainder?.legs.find((it) => it.wallet === wallet)?.left];
     const amounts = [change, heldChange(step), left].map((it) => it && amount(it));
@@ -91,7 +91,7 @@ function operationCard({ transfer, outcome, operation, remainder }) {
       ["time", time(outcome.timestamp)],
       ["declined for", !isConfirmed && [`${outcome.reason}, on `, walletLink(outcome.declined_wallet)]],
       ["owner", walletLink(transfer.owner)],
-      [kind === "refund" ? "refunds" : "of the hold", original && operationLink(original)],
+      [{ refund: "refunds", hold: "replaces" }[kind] ?? "of the hold", original && operationLink(original)],
       ["state", remainder?.hold_state],
       ["reference", transfer.reference],
       ...transfer.keys.map((key) => ["key", link({ key }, key)]),
@@ -181,9 +181,13 @@ async function byWallet(wallet) {
 // What was typed may be a key, a wallet or an identity, so each is tried.
 
 function searchesFor(text) {
-  const byWord = (word, search) => walletOf(word).then((wallet) => (wallet ? search(wallet) : []));
+  // Digits may be one wallet's number, and another's name.
+  const byWord = (word, search) => [
+    walletNamed(word).then((wallet) => (wallet ? search(wallet) : [])),
+    ...(/^\d+$/.test(word) ? [search(word)] : []),
+  ];
   const [, owner, id] = text.match(/^(.+):(\d+|[\da-f]{8}(?:-[\da-f]{4}){3}-[\da-f]{12})$/i) ?? [];
-  return [byWord(text, byWallet), byKey(text), ...(id ? [byWord(owner, (it) => byIdentity(it, id))] : [])];
+  return [...byWord(text, byWallet), byKey(text), ...(id ? byWord(owner, (it) => byIdentity(it, id)) : [])];
 }
 
 function searches() {

@@ -37,12 +37,8 @@ impl ConsoleReads {
             Err(answer) => whole(&gate, answer),
         };
         match gathered(response).await {
-            Some(response) => response,
-            None => {
-                let why = "the statement was cut short, or needs a lower `limit`";
-                let failed = whole(&gate, Answer::malformed(StatusCode::BAD_REQUEST, why));
-                gathered(failed).await.expect("it is whole")
-            }
+            Ok(response) => response,
+            Err(failure) => gathered(whole(&gate, failure)).await.expect("it is whole"),
         }
     }
 }
@@ -59,14 +55,19 @@ fn admit(gate: &Arc<Gate>, target: &str, permit: Arc<Permit>) -> Result<Call, An
     Ok(Call { gate: gate.clone(), route, target: target.into(), accept: String::new(), admitted })
 }
 
-async fn gathered(response: Response<Body>) -> Option<Response<Bytes>> {
+async fn gathered(response: Response<Body>) -> Result<Response<Bytes>, Answer> {
     let (head, mut pieces) = match response.into_parts() {
-        (head, Body::Whole(all)) => return Some(Response::from_parts(head, all)),
+        (head, Body::Whole(all)) => return Ok(Response::from_parts(head, all)),
         (head, Body::Long(pieces)) => (head, pieces),
     };
     let mut all = vec![];
     while let Some(piece) = pieces.next().await {
-        all.extend_from_slice(&piece.ok().filter(|_| all.len() < STATEMENT_BYTES_MAX)?);
+        let piece = piece.map_err(|CutShort(why)| why)?;
+        if all.len() >= STATEMENT_BYTES_MAX {
+            let why = "the statement needs a lower `limit`";
+            return Err(Answer::malformed(StatusCode::BAD_REQUEST, why));
+        }
+        all.extend_from_slice(&piece);
     }
-    Some(Response::from_parts(head, all.into()))
+    Ok(Response::from_parts(head, all.into()))
 }

@@ -42,7 +42,7 @@ pub enum Body {
 
 #[derive(Debug, thiserror::Error)]
 #[error("a long answer was cut short")]
-pub struct CutShort;
+pub struct CutShort(pub Status);
 
 /// Among the calls of HTTP/2.
 pub fn is_for(head: &Head) -> bool {
@@ -244,18 +244,18 @@ impl Replies {
 
     fn list(self, first: Bytes, mut listing: Listing, place: Arc<Place>) -> Body {
         let first = listing.add(&first);
-        let rest = stream::try_unfold(Some((self, listing)), |state| async move {
+        let rest = stream::try_unfold(Ok((self, listing)), |state| async move {
             // A body that is always ready must not keep the thread. And the reason for a failure is written first.
             tokio::task::yield_now().await;
-            let (mut replies, mut listing) = state.ok_or(CutShort)?;
+            let (mut replies, mut listing) = state?;
             if listing.is_complete() {
                 return Ok(None);
             }
             let part =
                 replies.next().await.and_then(|it| it.ok_or_else(|| status_of(Failure::Unknown)));
             Ok(Some(match part {
-                Ok(part) => (listing.add(&part), Some((replies, listing))),
-                Err(status) => (listing.cut_short(status.into()), None),
+                Ok(part) => (listing.add(&part), Ok((replies, listing))),
+                Err(status) => (listing.cut_short(status.clone().into()), Err(CutShort(status))),
             }))
         });
         let pieces = stream::iter([Ok(first)]).chain(rest);
