@@ -26,8 +26,9 @@ class Commands:
             case ["transfer", id, *legs]:
                 return f"transfer --id {id} {' '.join(legs)}"
             case ["hold", id, seconds, *legs]:
-                owner = legs[0].partition(":")[0]
-                return f"hold --id {id} --owner {owner} --expires {seconds}s {' '.join(legs)}"
+                return f"hold --id {id} --expires {seconds}s {' '.join(legs)}"
+            case ["owned", id, owner, *legs]:
+                return f"hold --id {id} --owner {owner} --expires 1h {' '.join(legs)}"
             case ["replace", id, hold, *legs]:
                 return f"hold --id {id} --replaces {hold} --expires 60s {' '.join(legs)}"
             case ["tip", id, hold, *legs]:

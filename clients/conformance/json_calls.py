@@ -37,7 +37,10 @@ def operation_of(words: list[str], step: int = 0) -> dict[str, Any]:
             kind = {"transfer": {"legs": legs_of(legs)}}
         case ["hold", _, seconds, *legs]:
             hold = {"legs": legs_of(legs), "expires_after_nanos": str(int(seconds) * 10**9)}
-            kind = {"hold": hold, "owner": legs[0].partition(":")[0]}
+            kind = {"hold": hold}
+        case ["owned", _, owner, *legs]:
+            hold = {"legs": legs_of(legs), "expires_after_nanos": str(3_600 * 10**9)}
+            kind = {"hold": hold, "owner": owner}
         case ["replace", _, old, *legs]:
             hold = {"legs": legs_of(legs), "expires_after_nanos": str(60 * 10**9)}
             kind = {"hold": {**hold, "replaces": identity_of(old)}}

@@ -100,3 +100,12 @@ def test_a_limited_token_reads_its_own_wallets_and_no_others(cluster, client):
     for read in ("balances", 0, shop, a), ("wallets", a), ("statement", a), ("lookup", a, 2):
         assert limited.ask(*read) == ["denied"], read
     assert limited.ask("journal") == limited.ask("audit") == ["denied"]
+
+
+def test_a_registrar_that_reads_few_wallets_opens_any(cluster, client):
+    token = cluster.token(f"signup-{client.name}", "registrar", "--reads", 5)
+    limited, first = cluster.driver(client.name, token), 100 + 10 * CLIENTS.index(client.name)
+    assert limited.ask("open", first, first + 1, 0) == ["2"]
+    name = f"{client.name}/signed-up"
+    [wallet] = limited.ask("named", "customer", name)
+    assert client.ask("resolve", name) == [f"{wallet} {name} customer"]

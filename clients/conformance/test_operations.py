@@ -136,7 +136,7 @@ def test_a_hold_for_zero_is_raised_and_captured_with_a_tip(client):
         lines = [f"{a} EUR {amount}", f"{b} EUR 0", f"confirmed {sent}"]
         assert sorted(client.ask("details", a, id)) == lines
 
-    holds_more(1, 0, "hold", 3600, f"{a}:0", f"{b}:0")
+    holds_more(1, 0, "owned", a, f"{a}:0", f"{b}:0")
     holds_more(2, 70, "replace", f"{a}:1", f"{a}:-70", f"{b}:70")
     holds_more(3, -10, "replace", f"{a}:2", f"{a}:-60", f"{b}:60")
     assert client.ask("left", a, 2) == ["replaced 0", "3", f"{a} 0 0"]
@@ -145,3 +145,11 @@ def test_a_hold_for_zero_is_raised_and_captured_with_a_tip(client):
     assert client.ask("tip", 6, f"{a}:3", f"{a}:-101", f"{b}:101") == ["declined funds"]
     holds_more(7, -60, "tip", f"{a}:3", f"{a}:-100", f"{b}:100")
     assert client.ask("left", a, 3) == ["captured 100", f"{a} 0 0"]
+
+
+def test_a_hold_for_zero_checks_the_payer_that_it_names_and_is_invalid_without_one(client):
+    shop, payer = two_wallets(client, 80)
+    confirmed(client.ask("freeze", 1, payer))
+    for legs in (f"{shop}:0", f"{payer}:0"), (f"{payer}:0", f"{shop}:0"):
+        assert client.ask("hold", 2, 3600, *legs) == ["invalid"]
+        assert client.ask("owned", 3, payer, *legs) == ["declined frozen"]

@@ -75,7 +75,7 @@ def main() -> None:
         ("hold of 2 legs", lambda: f"hold {remembered(holds)} 3600 1:-1 2:1", 300),
         ("capture of 2 legs", lambda: f"capture {remembered(captures)} 1:{holds.pop()}", 300),
         ("refund of 2 legs", lambda: f"refund {next(ids)} 1:{captures.pop()} 2:-1 1:1", 300),
-        ("hold for zero", lambda: f"hold {remembered(holds)} 3600 1:0 2:0", 100),
+        ("hold for zero", lambda: f"owned {remembered(holds)} 1 1:0 2:0", 100),
         ("raising a hold", lambda: f"replace {remembered(raised)} 1:{holds.pop()} 1:-2 2:2", 100),
         ("capture with a tip", lambda: f"tip {next(ids)} 1:{raised.pop(0)} 1:-3 2:3", 100),
         ("100,000 holds", lambda: f"bulk {ROWS} hold {remembered(holds)} 3600 3:-1 4:1", 3),

@@ -24,6 +24,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
@@ -205,7 +206,8 @@ func (c *Client) open(ctx context.Context, near uint64, request *pb.OpenWalletsR
 	try := func(ctx context.Context, n *node) (*pb.OpenWalletsReply, *failure) {
 		short, cancel := context.WithTimeout(ctx, 2*patience)
 		defer cancel()
-		if _, f := lookUp(short, n); f != nil {
+		// A token that may open wallets need not read this one, and a denial is an answer.
+		if _, f := lookUp(short, n); f != nil && f.denial != codes.PermissionDenied {
 			return nil, unsent(f)
 		}
 		return open(ctx, n)
@@ -238,9 +240,9 @@ func (c *Client) Transfer(ctx context.Context, t Transfer) (Timestamp, error) {
 	}
 	// A slow try may outlast this call, so it must share nothing with the caller.
 	t.Legs = slices.Clone(t.Legs)
-	owner := ownerOf(t.Owner, t.Legs)
-	t.Owner = &owner
-	outcome, err := c.exchange(ctx, tries{wallet: owner, writes: true}, &item{transfer: &t})
+	// Without a debit it is invalid, whatever its owner.
+	t.Owner = cmp.Or(ownerOf(t.Owner, t.Legs), new(uint64))
+	outcome, err := c.exchange(ctx, tries{wallet: *t.Owner, writes: true}, &item{transfer: &t})
 	return outcome.Timestamp, err
 }
 

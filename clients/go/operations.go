@@ -28,8 +28,9 @@ type Identity struct {
 // A Hold reserves the debits of its legs. A token that may debit its owner can capture or void it.
 // The fields that it shares with [Transfer] mean the same.
 type Hold struct {
-	ID    ID
-	Legs  []Leg
+	ID   ID
+	Legs []Leg
+	// Owner is needed if all the legs are zero. It is the payer.
 	Owner *uint64
 	// Give one of these two. ExpiresAfter counts from the hold's own timestamp.
 	ExpiresAt    Timestamp
@@ -159,7 +160,7 @@ func (c *Client) Apply(ctx context.Context, operation Operation) (Timestamp, err
 		return 0, invalid("CURRENCY_CODE", "a currency is a short code, such as EUR")
 	}
 	wire.Seen = c.seen.Load()
-	outcome, err := c.exchange(ctx, tries{wallet: *wire.Owner, writes: true}, &item{operation: wire})
+	outcome, err := c.exchange(ctx, tries{wallet: wire.GetOwner(), writes: true}, &item{operation: wire})
 	return outcome.Timestamp, err
 }
 
@@ -175,20 +176,22 @@ func legsOf(wire *pb.Operation) []*pb.Operation_Leg {
 	return slices.Concat(wire.GetTransfer().GetLegs(), wire.GetHold().GetLegs(), wire.GetCapture().GetLegs())
 }
 
-// ownerOf is the lowest-numbered debited wallet, unless one is named.
-func ownerOf(named *uint64, legs []Leg) uint64 {
+// ownerOf is the lowest-numbered debited wallet, unless one is named. With neither it is nil, which a node rejects.
+func ownerOf(named *uint64, legs []Leg) *uint64 {
 	if named != nil {
-		return *named
-	} else if len(legs) == 0 {
-		return 0
+		return new(*named)
 	}
-	return slices.MinFunc(legs, func(a, b Leg) int {
-		return cmp.Or(count(b.Change < 0)-count(a.Change < 0), cmp.Compare(a.Wallet, b.Wallet))
-	}).Wallet
+	var lowest *uint64
+	for _, leg := range legs {
+		if leg.Change < 0 && (lowest == nil || leg.Wallet < *lowest) {
+			lowest = new(leg.Wallet)
+		}
+	}
+	return lowest
 }
 
-func newOperation(id ID, owner uint64, validUntil Timestamp, reference string, keys []string, metadata map[string]string) *pb.Operation {
-	wire := &pb.Operation{Id: id.encode(), Owner: &owner, Reference: reference, Keys: slices.Clone(keys), Metadata: maps.Clone(metadata)}
+func newOperation(id ID, owner *uint64, validUntil Timestamp, reference string, keys []string, metadata map[string]string) *pb.Operation {
+	wire := &pb.Operation{Id: id.encode(), Owner: owner, Reference: reference, Keys: slices.Clone(keys), Metadata: maps.Clone(metadata)}
 	if validUntil != 0 {
 		wire.ValidUntil = new(int64(validUntil))
 	}
@@ -242,20 +245,20 @@ func (h Hold) encode() *pb.Operation {
 }
 
 func (c Capture) encode() *pb.Operation {
-	wire := newOperation(c.ID, *cmp.Or(c.Owner, &c.Hold.Owner), c.ValidUntil, c.Reference, c.Keys, c.Metadata)
+	wire := newOperation(c.ID, new(*cmp.Or(c.Owner, &c.Hold.Owner)), c.ValidUntil, c.Reference, c.Keys, c.Metadata)
 	kind := &pb.Operation_Capture{Legs: encodeLegs(c.Legs, c.Currencies, ""), Hold: c.Hold.encode(), KeepRest: c.KeepRest, AllowTip: c.AllowTip}
 	wire.Kind = &pb.Operation_Capture_{Capture: kind}
 	return wire
 }
 
 func (v Void) encode() *pb.Operation {
-	wire := newOperation(v.ID, *cmp.Or(v.Owner, &v.Hold.Owner), v.ValidUntil, v.Reference, v.Keys, v.Metadata)
+	wire := newOperation(v.ID, new(*cmp.Or(v.Owner, &v.Hold.Owner)), v.ValidUntil, v.Reference, v.Keys, v.Metadata)
 	wire.Kind = &pb.Operation_Void_{Void: &pb.Operation_Void{Hold: v.Hold.encode()}}
 	return wire
 }
 
 func (a Amendment) encode() *pb.Operation {
-	wire, kind := newOperation(a.ID, a.Wallet, a.ValidUntil, a.Reference, a.Keys, a.Metadata), &pb.Operation_Amendment{Wallet: a.Wallet}
+	wire, kind := newOperation(a.ID, &a.Wallet, a.ValidUntil, a.Reference, a.Keys, a.Metadata), &pb.Operation_Amendment{Wallet: a.Wallet}
 	switch {
 	case count(a.OverdraftLimit != nil)+count(a.Status != 0)+count(a.MaxBalance != nil)+count(a.DebitLimit != nil)+count(a.RemoveLimit != 0) != 1:
 		return wire

@@ -46,6 +46,8 @@ def operation(command: str, id: int, first: str, rest: list[str]) -> meridian.Op
         return meridian.Transfer(id, legs)
     if command == "hold":
         return meridian.Hold(id, legs, timedelta(seconds=int(first)))
+    if command == "owned":
+        return meridian.Hold(id, legs, timedelta(hours=1), owner=int(first))
     if command == "until":
         currencies = {int(leg[0]): leg[2] for leg in parts if leg[2:]}
         return meridian.Transfer(id, legs, currencies=currencies, valid_until=int(first))

@@ -265,3 +265,15 @@ def test_transfers_apply_once_through_the_loss_of_a_node(client, cluster, fault)
     finally:
         if fault == signal.SIGSTOP:
             os.kill(pid, signal.SIGCONT)
+
+
+def test_an_invalid_operation_names_the_wallet_at_fault(client):
+    assert client.transfer(Transfer(7_001, {191: -5, 192: 5})).confirmed
+    original = meridian.Identity(191, 7_001)
+    for operation, kind, wallet in (
+        (Transfer(7_002, {193: -1, 191: 1}, refunds=original), "LEG_NOT_ALLOWED", 193),
+        (meridian.Capture(7_003, original, owner=192), "WRONG_OWNER", 191),
+    ):
+        with pytest.raises(meridian.Invalid) as raised:
+            client.apply(operation)
+        assert (raised.value.kind, raised.value.wallet) == (kind, wallet)

@@ -20,6 +20,7 @@ const NAMES_PER_CALL = 1000;
 const WRITES_UNDER_WAY = 4096;
 const TIMEOUT_MS_MAX = 2 ** 31 - 1;
 const ADDRESS = /^([\w.-]+|\[[\da-f:.]+\]):\d{1,5}$/i;
+const OPTIONS = ["addresses", "ca", "token", "region", "timeoutMs"];
 const calls = Ledger.method;
 
 export interface Options {
@@ -70,6 +71,13 @@ export class Client {
   /** It connects to a node when a request needs it. */
   constructor(options: Options) {
     const { addresses, region, timeoutMs = 10_000 } = options;
+    const unknown = Object.keys(options).find((it) => !OPTIONS.includes(it));
+    if (unknown !== undefined) {
+      throw new TypeError(`there is no option ${JSON.stringify(unknown)}, but only: ${OPTIONS.join(", ")}`);
+    }
+    if (typeof timeoutMs !== "number" || typeof (region ?? 0) !== "number") {
+      throw new TypeError("timeoutMs and region must be numbers, and not text");
+    }
     if (
       addresses.length === 0 ||
       !addresses.every((it) => ADDRESS.test(it) && URL.canParse(`http://${it}`))
@@ -111,6 +119,7 @@ export class Client {
    */
   async openWallets(first: bigint, last: bigint, terms: v.Terms): Promise<v.Opened> {
     if (wire.walletOf(last) < wire.walletOf(first)) throw wire.malformed("the range ends before it starts");
+    wire.checkFields("an opening", terms, wire.TERMS_FIELDS);
     const job = { ...wire.termsOf(terms), jobWallets: BigInt.asUintN(64, last - first + 1n) || last };
     const opened = { timestamp: 0n, created: 0n };
     for (let start = first; start <= last; start += WALLETS_PER_OPENING) {
@@ -129,6 +138,7 @@ export class Client {
    */
   async openNamed(names: readonly string[], terms: v.Terms & { class?: string }): Promise<bigint[]> {
     const [all, wallets] = [wire.textsOf("NAME", names), new Array<bigint>()];
+    wire.checkFields("an opening", terms, [...wire.TERMS_FIELDS, "class"]);
     const job = { ...wire.termsOf(terms), class: wire.shortTextOf("NAME", terms.class ?? "") };
     for (const some of callsOf(all)) {
       const request = { ...job, names: some, jobWallets: BigInt(all.length), seen: this.seen };
@@ -190,14 +200,18 @@ export class Client {
   /** An opening may rightly take seconds, as it also would at a node that is cut off. A lookup tells them apart. */
   #open(owner: bigint, request: Uint8Array): Promise<OpenWalletsReply> {
     const lookup = encode(calls.lookup.input, { owner, id: { high: anyWallet(), low: anyWallet() } });
-    return retried<OpenWalletsReply>(this.#cluster, new Tries(owner, true, true), (attempt) =>
+    return retried<OpenWalletsReply>(this.#cluster, new Tries(owner, true, true), (attempt) => {
+      const answer = (): void => {
+        if (!attempt.request.isOver) sendOnce(calls.openWallets, request, attempt);
+      };
       sendOnce(calls.lookup, lookup, {
         node: attempt.node,
         request: { isOver: false, deadline: performance.now() + 2 * PATIENCE_MS },
-        answer: () => attempt.request.isOver || sendOnce(calls.openWallets, request, attempt),
-        miss: (miss) => attempt.miss(unsent(miss)),
-      }),
-    );
+        answer,
+        // A token that may open wallets need not read this one, and a denial is an answer.
+        miss: (miss) => (miss.permanent instanceof Denied ? answer() : attempt.miss(unsent(miss))),
+      });
+    });
   }
 
   /**
@@ -328,7 +342,8 @@ export class Client {
     wallet: bigint,
     options: v.Period & { references?: boolean } = {},
   ): AsyncGenerator<v.Posting, void, undefined> {
-    const withReferences = options.references === true;
+    wire.checkFields("a statement", options, [...wire.PERIOD_FIELDS, "references"]);
+    const withReferences = wire.flagOf("references", options.references);
     return this.#rows({
       method: calls.statement,
       period: options,
@@ -369,6 +384,7 @@ export class Client {
 
   /** Every confirmed operation in order. They are complete if it throws nothing. */
   journal(period: v.Period = {}): AsyncGenerator<v.Commit, void, undefined> {
+    wire.checkFields("a period", period, wire.PERIOD_FIELDS);
     return this.#rows({
       method: calls.journal,
       period,
@@ -379,7 +395,12 @@ export class Client {
   }
 
   /** Each event once and in order, as it happens. After an error, call it again with the last cursor. */
-  feed({ after, until, partition }: v.FeedQuery = {}): AsyncGenerator<v.Event, void, undefined> {
+  feed(query: v.FeedQuery = {}): AsyncGenerator<v.Event, void, undefined> {
+    wire.checkFields("the feed's query", query, [...wire.PERIOD_FIELDS, "partition"]);
+    const { after, until, partition } = query;
+    if (partition !== undefined && ![partition.index, partition.count].every(Number.isSafeInteger)) {
+      throw wire.malformed("a partition has an index and a count, which are whole numbers");
+    }
     return this.#rows({
       method: calls.feed,
       period: { after },

@@ -29,6 +29,26 @@ const CURRENCY_LENGTH_MAX = 5;
 const READ_WALLETS_MAX = 10_000;
 const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 
+const WRITE_FIELDS = ["kind", "id", "owner", "reference", "validUntil", "keys", "metadata"];
+const FIELDS: Readonly<Record<NonNullable<Operation["kind"]>, readonly string[]>> = {
+  transfer: [...WRITE_FIELDS, "legs", "currency", "refunds", "privileged"],
+  hold: [...WRITE_FIELDS, "legs", "currency", "expiresAt", "expiresAfterNanos", "replaces"],
+  capture: [...WRITE_FIELDS, "legs", "currency", "hold", "keepRest", "allowTip"],
+  void: [...WRITE_FIELDS, "hold"],
+  amendment: [
+    ...WRITE_FIELDS,
+    "wallet",
+    "overdraftLimit",
+    "status",
+    "maxBalance",
+    "debitLimit",
+    "removeLimit",
+  ],
+};
+const LEG_FIELDS = ["wallet", "change", "currency"];
+export const TERMS_FIELDS = ["currency", "balance", "overdraftLimit"];
+export const PERIOD_FIELDS = ["after", "until"];
+
 export const STATUSES: Readonly<Record<Status, pb.WalletStatus>> = {
   open: pb.WalletStatus.OPEN,
   "debits-frozen": pb.WalletStatus.DEBITS_FROZEN,
@@ -44,6 +64,21 @@ export const LIMITS: Readonly<Record<Limit, pb.WalletLimit>> = {
 
 export function malformed(why: string): Invalid {
   return new Invalid("MALFORMED", why);
+}
+
+/** A misspelt field would otherwise be dropped, and the request would mean something else. */
+export function checkFields(what: string, given: object, known: readonly string[]): void {
+  if (typeof given !== "object") throw malformed(`${what} must be an object`);
+  for (const name of Object.keys(given)) {
+    if (!known.includes(name) && (given as Record<string, unknown>)[name] !== undefined) {
+      throw malformed(`${what} has no field ${JSON.stringify(name)}, but only: ${known.join(", ")}`);
+    }
+  }
+}
+
+export function flagOf(name: string, value = false): boolean {
+  if (typeof value !== "boolean") throw malformed(`${name} must be true or false`);
+  return value;
 }
 
 /** A `number` is refused, since `19.99 * 100` is not 1999. */
@@ -113,7 +148,8 @@ export function textsOf(kind: "LABELS" | "NAME", texts: readonly string[]): stri
 
 /** With how many wallets they count as, in the size of a batch. */
 function labelsOf(it: Operation): { keys: string[]; metadata: Record<string, string>; weight: number } {
-  if (it.metadata instanceof Map || typeof (it.metadata ?? {}) !== "object") {
+  const metadata: unknown = it.metadata ?? {};
+  if (typeof metadata !== "object" || Symbol.iterator in (metadata as object)) {
     throw malformed("give the metadata as a plain object");
   }
   const [keys, entries] = [textsOf("LABELS", it.keys ?? []), Object.entries(it.metadata ?? {})];
@@ -146,20 +182,23 @@ function legsOf(legs: readonly Leg[] = [], currency?: string): Required<Leg>[] {
   if (legs.length > LEGS_MAX) {
     throw new Invalid("LEG_COUNT", `a transfer has 2 to ${LEGS_MAX} legs, not ${legs.length}`);
   }
-  return [...legs].map((leg) => ({
-    wallet: walletOf(leg.wallet),
-    change: signed("a leg's change", leg.change),
-    currency: currencyOf(leg.currency ?? currency),
-  }));
+  return [...legs].map((leg) => {
+    checkFields("a leg", leg, LEG_FIELDS);
+    return {
+      wallet: walletOf(leg.wallet),
+      change: signed("a leg's change", leg.change),
+      currency: currencyOf(leg.currency ?? currency),
+    };
+  });
 }
 
-/** The lowest-numbered debited wallet. Without one, the node finds the legs invalid. */
-function firstPayer(legs: readonly Leg[]): bigint {
+/** The lowest-numbered debited wallet, if there is one. */
+function firstPayer(legs: readonly Leg[]): bigint | undefined {
   let payer: bigint | undefined;
   for (const { wallet, change } of legs) {
     if (change < 0n && (payer === undefined || wallet < payer)) payer = wallet;
   }
-  return payer ?? legs[0]?.wallet ?? 0n;
+  return payer;
 }
 
 /** A write that shares nothing with its caller, who may change the original while it is under way. */
@@ -172,7 +211,7 @@ function isPlain(it: Operation): it is Transfer {
   return (
     (it.kind === undefined || it.kind === "transfer") &&
     !it.refunds &&
-    !it.privileged &&
+    !flagOf("privileged", it.privileged) &&
     it.validUntil === undefined &&
     it.keys === undefined &&
     it.metadata === undefined
@@ -180,6 +219,9 @@ function isPlain(it: Operation): it is Transfer {
 }
 
 export function writeOf(it: Operation): CheckedWrite {
+  const kindName = it.kind ?? "transfer";
+  const what = it.kind ? `this ${kindName}` : "an operation without a `kind` is a transfer, which";
+  checkFields(what, it, chosen("kind", FIELDS, kindName));
   const [id, reference] = [idOf(it.id), referenceOf(it.reference)];
   const named = it.owner === undefined ? undefined : walletOf(it.owner);
   const legs = legsOf("legs" in it ? it.legs : [], "currency" in it ? it.currency : undefined);
@@ -191,7 +233,8 @@ export function writeOf(it: Operation): CheckedWrite {
     throw malformed("a hold, capture or void must have its `kind`, or it would be taken for a transfer");
   }
   if (isPlain(it) && legs.every((leg) => leg.currency === currency)) {
-    const owner = named ?? firstPayer(legs);
+    // Without a debit it is invalid, whatever its owner.
+    const owner = named ?? firstPayer(legs) ?? 0n;
     return { type: "transfer", owner, weight: 1 + legs.length, id, legs, currency, reference };
   }
   const [kind, usualOwner] = kindOf(it, legs);
@@ -199,7 +242,7 @@ export function writeOf(it: Operation): CheckedWrite {
   const validUntil = it.validUntil === undefined ? undefined : signed("validUntil", it.validUntil);
   const { keys, metadata, weight } = labelsOf(it);
   const operation = create(pb.OperationSchema, { id, owner, kind, validUntil, reference, keys, metadata });
-  return { type: "operation", owner, weight: 2 + legs.length + weight, operation };
+  return { type: "operation", owner: owner ?? 0n, weight: 2 + legs.length + weight, operation };
 }
 
 type Kind = MessageInitShape<typeof pb.OperationSchema>["kind"];
@@ -209,7 +252,7 @@ function kindOf(it: Operation, legs: Required<Leg>[]): [Kind, usualOwner?: bigin
     case undefined:
     case "transfer": {
       const refunds = it.refunds && identityOf(it.refunds);
-      const value = { legs, refunds, privileged: it.privileged === true };
+      const value = { legs, refunds, privileged: flagOf("privileged", it.privileged) };
       return [{ case: "transfer", value }, refunds?.owner];
     }
     case "hold": {
@@ -225,7 +268,12 @@ function kindOf(it: Operation, legs: Required<Leg>[]): [Kind, usualOwner?: bigin
       return [
         {
           case: "capture",
-          value: { legs, hold, keepRest: it.keepRest === true, allowTip: it.allowTip === true },
+          value: {
+            legs,
+            hold,
+            keepRest: flagOf("keepRest", it.keepRest),
+            allowTip: flagOf("allowTip", it.allowTip),
+          },
         },
         hold.owner,
       ];
@@ -234,8 +282,6 @@ function kindOf(it: Operation, legs: Required<Leg>[]): [Kind, usualOwner?: bigin
       return [{ case: "void", value: { hold: identityOf(it.hold) } }, it.hold.owner];
     case "amendment":
       return [{ case: "amendment", value: { wallet: walletOf(it.wallet), change: changeOf(it) } }, it.wallet];
-    default:
-      throw malformed("an operation's kind is transfer, hold, capture, void or amendment");
   }
 }
 
@@ -253,6 +299,7 @@ function changeOf({ overdraftLimit, status, maxBalance, debitLimit, removeLimit 
     return { case: name, value: signed(name, value as bigint) };
   if (name === "status") return { case: name, value: chosen(name, STATUSES, value) };
   if (!debitLimit) return { case: "removeLimit", value: chosen(name, LIMITS, value) };
+  checkFields("debitLimit", debitLimit, ["amount", "windowNanos"]);
   const [amount, windowNanos] = [
     signed("amount", debitLimit.amount),
     signed("windowNanos", debitLimit.windowNanos),

@@ -51,7 +51,7 @@ export interface Transfer extends Write {
   privileged?: boolean;
 }
 
-/** Reserves the debits of its legs. Give it one of the two expiries. */
+/** Reserves the debits of its legs. Give it one of the two expiries, and if all its legs are zero, its payer as `owner`. */
 export interface Hold extends Write {
   kind: "hold";
   legs: readonly Leg[];

@@ -66,6 +66,14 @@ test("a bad operation fails alone, and the others share a batch with all their b
     { id: 1n, legs, kind: "hold" },
     { id: 1n, legs, kind: "Hold", expiresAt: 1n },
     { id: 1n, kind: "amendment", wallet: 1n, status: "toString" },
+    { id: 1n, legs, valid_until: 1n },
+    { id: 1n, legs, refund: { owner: 1n, id: 1n } },
+    { id: 1n, legs, privileged: "true" },
+    { id: 1n, legs, metadata: ["a"] },
+    { id: 1n, legs: legs.map((leg) => ({ ...leg, curency: "EUR" })) },
+    { id: 1n, kind: "capture", hold: { owner: 1n, id: 1n }, keep_rest: true },
+    { id: 1n, kind: "capture", hold: { owner: 1n, id: 1n }, keepRest: 1 },
+    { id: 1n, kind: "void", hold: { owner: 1n, id: 1n }, legs },
     null,
   ];
   const uuid = "FFFFFFFF-ffff-ffff-0000-00000000002a";
@@ -145,4 +153,17 @@ test("options that cannot work are refused at once", () => {
   assert.throws(() => new Client({ addresses: ["https://localhost:7500"] }), /HOST:PORT/);
   assert.throws(() => new Client({ addresses, ca: "secrets/ca.pem", token: "t" }), /contents of/);
   assert.throws(() => new Client({ addresses, timeoutMs: Infinity }), RangeError);
+});
+
+test("a misspelt field of an opening, a read or the options is an error, and so is a number as text", async (t) => {
+  const { client } = await standIn(t, confirmAll);
+  await assert.rejects(client.openWallets(1n, 2n, { currency: "EUR", opening_balance: 5n }), Invalid);
+  await assert.rejects(client.openNamed(["a"], { currency: "EUR", overdraft_limit: 5n }), Invalid);
+  assert.throws(() => client.statement(1n, { with_references: true }), Invalid);
+  assert.throws(() => client.journal({ after_cursor: "c" }), Invalid);
+  assert.throws(() => client.feed({ cursor: "c" }), Invalid);
+  assert.throws(() => client.feed({ partition: { index: 0, of: 2 } }), Invalid);
+  for (const option of [{ timeoutMs: "5000" }, { timeout: 5000 }, { region: "1" }]) {
+    assert.throws(() => new Client({ addresses: ["127.0.0.1:1"], ...option }), TypeError);
+  }
 });

@@ -48,28 +48,30 @@ fn operation(
     let original =
         first.split_once(':').map(|(owner, id)| Identity { owner: parse(owner), id: parse(id) });
     let amend = |amendment| Kind::Amend { wallet: parse(first), amendment };
-    let kind =
-        match (command, original) {
-            ("freeze", _) => amend(Amendment::Status(WalletStatus::Frozen)),
-            ("limit", _) => amend(Amendment::OverdraftLimit(parse(rest[0]))),
-            ("cap", _) => amend(Amendment::MaxBalance(rest.first().map(|it| parse(it)))),
-            ("window", _) => amend(Amendment::DebitLimit(rest.first().map(|it| DebitLimit {
+    let kind = match (command, original) {
+        ("freeze", _) => amend(Amendment::Status(WalletStatus::Frozen)),
+        ("limit", _) => amend(Amendment::OverdraftLimit(parse(rest[0]))),
+        ("cap", _) => amend(Amendment::MaxBalance(rest.first().map(|it| parse(it)))),
+        ("window", _) => {
+            amend(Amendment::DebitLimit(rest.first().map(|it| DebitLimit {
                 amount: parse(it),
                 window: Span::from_secs(parse(rest[1])),
-            }))),
-            ("hold", _) => {
-                Kind::Hold { legs: legs(), expiry: Expiry::After(Span::from_secs(parse(first))) }
-            }
-            ("replace", Some(hold)) => {
-                Kind::Replace { hold, legs: legs(), expiry: Expiry::After(Span::from_secs(60)) }
-            }
-            ("tip", Some(hold)) => Kind::CaptureWithTip { hold, legs: legs() },
-            ("void", Some(hold)) => Kind::Void { hold },
-            ("capture", Some(hold)) => Kind::Capture { hold, legs: legs(), keeps_rest: false },
-            (_, refunds) => Kind::Transfer { legs: legs(), refunds, is_privileged: false },
-        };
+            })))
+        }
+        ("hold", _) => {
+            Kind::Hold { legs: legs(), expiry: Expiry::After(Span::from_secs(parse(first))) }
+        }
+        ("owned", _) => Kind::Hold { legs: legs(), expiry: Expiry::After(Span::from_secs(3_600)) },
+        ("replace", Some(hold)) => {
+            Kind::Replace { hold, legs: legs(), expiry: Expiry::After(Span::from_secs(60)) }
+        }
+        ("tip", Some(hold)) => Kind::CaptureWithTip { hold, legs: legs() },
+        ("void", Some(hold)) => Kind::Void { hold },
+        ("capture", Some(hold)) => Kind::Capture { hold, legs: legs(), keeps_rest: false },
+        (_, refunds) => Kind::Transfer { legs: legs(), refunds, is_privileged: false },
+    };
     let deadline = (command == "until").then(|| Timestamp::from_nanos(parse(first)));
-    let owner = kind.is_hold_for_zero().then(|| kind.legs()[0].wallet);
+    let owner = (command == "owned").then(|| parse(first));
     Transfer::of_kind(id, owner, kind, deadline, "".into())
 }
 
@@ -148,7 +150,7 @@ async fn run(client: &Client, words: &[&str]) -> Result<Vec<String>, Error> {
             lines.push(result_line(pay(client, parse(id), legs.collect()).await));
         }
         [
-            "hold" | "capture" | "void" | "refund" | "until" | "freeze" | "limit" | "cap"
+            "hold" | "owned" | "capture" | "void" | "refund" | "until" | "freeze" | "limit" | "cap"
             | "window" | "replace" | "tip",
             id,
             first,

@@ -92,6 +92,8 @@ func operation(command string, own meridian.ID, first string, rest []string) mer
 		return meridian.Transfer{ID: own, Legs: legs}
 	} else if command == "hold" {
 		return meridian.Hold{ID: own, Legs: legs, ExpiresAfter: time.Duration(signed(first)) * time.Second}
+	} else if command == "owned" {
+		return meridian.Hold{ID: own, Legs: legs, ExpiresAfter: time.Hour, Owner: new(unsigned(first))}
 	} else if command == "until" {
 		return meridian.Transfer{ID: own, Legs: legs, Currencies: currencies, ValidUntil: meridian.Timestamp(signed(first))}
 	}
@@ -151,7 +153,7 @@ func run(ctx context.Context, client *meridian.Client, command string, args []st
 			transfer.Legs = append(transfer.Legs, meridian.Leg{Wallet: unsigned(wallet), Change: signed(change)})
 		}
 		return [][]any{resultLine(client.Transfer(ctx, transfer))}, nil
-	case "hold", "capture", "void", "refund", "until", "freeze", "limit", "cap", "window", "replace", "tip":
+	case "hold", "owned", "capture", "void", "refund", "until", "freeze", "limit", "cap", "window", "replace", "tip":
 		return [][]any{applied(ctx, client, operation(command, id(args[0]), args[1], args[2:]))}, nil
 	case "bulk":
 		var operations []meridian.Operation

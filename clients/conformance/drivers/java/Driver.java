@@ -94,6 +94,9 @@ public final class Driver {
       case "pay" -> Operation.of(Transfer.of(id, legs.toList()));
       case "hold" ->
           Operation.hold(Transfer.of(id, legs.toList()), Duration.ofSeconds(parseLong(first)));
+      case "owned" ->
+          Operation.hold(Transfer.of(id, legs.toList()), Duration.ofHours(1))
+              .withOwner(parseUnsignedLong(first));
       case "until" ->
           Operation.of(Transfer.of(id, legs.toList()))
               .withValidUntil(Instant.EPOCH.plusNanos(parseLong(first)));
@@ -190,6 +193,7 @@ public final class Driver {
         lines.add(resultLine(client.transfer(Transfer.of(id(words.get(1)), legs.toList()))));
       }
       case "hold",
+          "owned",
           "capture",
           "void",
           "refund",

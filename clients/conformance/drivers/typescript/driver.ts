@@ -43,6 +43,8 @@ function operationOf(command: string, id: bigint, first: string, rest: string[])
   const legs = rest.map(legOf);
   if (command === "pay") return { id, legs };
   if (command === "hold") return { kind: "hold", id, legs, expiresAfterNanos: BigInt(first) * 10n ** 9n };
+  if (command === "owned")
+    return { kind: "hold", id, legs, owner: BigInt(first), expiresAfterNanos: 3_600n * 10n ** 9n };
   if (command === "until") return { id, legs, validUntil: BigInt(first) };
   const [owner = 0n, number = 0n] = first.split(":").map(BigInt);
   const hold = { owner, id: number };

@@ -76,7 +76,12 @@ async def open_wallets(
         node, was_sent = tries.pick(links.cluster), False
         try:
             await links.reach(node, tries)
-            await _ask(links, node, "Lookup", lookup, tries.limit(PATIENCE))
+            try:
+                await _ask(links, node, "Lookup", lookup, tries.limit(PATIENCE))
+            except TryFailed as failed:
+                # A token that may open wallets need not read this one, and a denial is an answer.
+                if not isinstance(failed.permanent, Denied):
+                    raise
             was_sent, left = True, tries.deadline - time.monotonic()
             reply = await _ask(links, node, "OpenWallets", request, left)
             return ledger.OpenWalletsReply.FromString(reply)

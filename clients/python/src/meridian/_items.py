@@ -96,7 +96,8 @@ class Payment(Item):
         if self.reference or self.currency:
             _check_texts(self.reference, self.currency)
         if transfer.owner is None:
-            owner = _operations.default_owner(legs)
+            # Without a debit it is invalid, whatever its owner.
+            owner = _operations.default_owner(legs) or 0
         else:
             owner = _numbers("Q", [transfer.owner])[0]
         super().__init__(owner, deadline, writes=True)

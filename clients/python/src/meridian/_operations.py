@@ -60,9 +60,9 @@ def _nanos(length: timedelta) -> int:
     return length.nanos if isinstance(length, _ExactLength) else length // _MICROSECOND * 1000
 
 
-def default_owner(legs: Mapping[int, int]) -> int:
-    debited = [wallet for wallet, change in legs.items() if change < 0]
-    return int(min(debited or legs, default=0))
+def default_owner(legs: Mapping[int, int]) -> int | None:
+    """The lowest-numbered debited wallet, if there is one."""
+    return min((int(wallet) for wallet, change in legs.items() if change < 0), default=None)
 
 
 def is_plain(transfer: Transfer) -> bool:
@@ -82,8 +82,13 @@ def _legs(it: Transfer | Hold | Capture, others: str | None = None) -> Iterable[
         yield pb.Operation.Leg(wallet=wallet, change=change, currency=currency)
 
 
+def _set_owner(wire: pb.Operation, owner: int | None) -> None:
+    if owner is not None:
+        wire.owner = owner
+
+
 def encode(it: Operation) -> pb.Operation:
-    """Its owner is always set."""
+    """It has no owner only if it names none and has no default. The node then rejects it."""
     wire = pb.Operation(id=_wire.encode_id(it.id), reference=it.reference)
     if it.keys or it.metadata:
         wire.keys.extend(_wire.checked_texts("keys", it.keys))
@@ -97,7 +102,7 @@ def encode(it: Operation) -> pb.Operation:
             if it.refunds:
                 wire.transfer.refunds.CopyFrom(_identity(it.refunds))
             default = it.refunds[0] if it.refunds else default_owner(it.legs)
-            wire.owner = default if it.owner is None else it.owner
+            _set_owner(wire, default if it.owner is None else it.owner)
         case Hold():
             wire.hold.legs.extend(_legs(it))
             if isinstance(it.expires, timedelta):
@@ -107,7 +112,7 @@ def encode(it: Operation) -> pb.Operation:
             if it.replaces:
                 wire.hold.replaces.CopyFrom(_identity(it.replaces))
             default = it.replaces[0] if it.replaces else default_owner(it.legs)
-            wire.owner = default if it.owner is None else it.owner
+            _set_owner(wire, default if it.owner is None else it.owner)
         case Capture():
             wire.owner = it.hold[0] if it.owner is None else it.owner
             wire.capture.keep_rest, wire.capture.allow_tip = it.keep_rest, it.allow_tip

@@ -159,7 +159,11 @@ impl<'a> Tries<'a> {
             let mut ledger = connection.ledger.clone();
             let found =
                 self.watch(node, &connection, ledger.lookup(pb::LookupRequest::from(identity)));
-            timeout(self.short_wait(), found).await.unwrap_or(Err(Cause::NoAnswer))?;
+            match timeout(self.short_wait(), found).await.unwrap_or(Err(Cause::NoAnswer)) {
+                // A token that may write need not read this wallet, and a denial is an answer.
+                Ok(_) | Err(Cause::Denied(_)) => {}
+                Err(cause) => return Err(cause),
+            }
         }
         Ok(connection)
     }

@@ -180,7 +180,14 @@ public final class Client implements AutoCloseable {
               lookup,
               2 * Tries.PATIENCE,
               open,
-              why -> it.fail(why.withNoEffect(true)));
+              why -> {
+                // A token that may open wallets need not read this one, and a denial is an answer.
+                if (why.permanent() instanceof MeridianException.Denied && it.isWanted()) {
+                  open.accept(LookupReply.getDefaultInstance());
+                } else {
+                  it.fail(why.withNoEffect(true));
+                }
+              });
         };
     return requests.start(wallet, true, true, send);
   }
@@ -213,6 +220,8 @@ public final class Client implements AutoCloseable {
       List<String> names, String walletClass, String currency, long balance, long overdraftLimit) {
     if (names.stream().anyMatch(Client::isTooLong)) {
       return invalid("NAME", "a name has at most " + TEXT_BYTES_MAX + " bytes");
+    } else if (names.stream().anyMatch(Client::isBroken) || isBroken(walletClass)) {
+      return brokenText("a name or the class");
     }
     var job =
         OpenWalletsRequest.newBuilder()
@@ -240,6 +249,8 @@ public final class Client implements AutoCloseable {
   public CompletableFuture<List<NamedWallet>> resolve(List<String> names) {
     if (names.stream().anyMatch(Client::isTooLong)) {
       return invalid("NAME", "a name has at most " + TEXT_BYTES_MAX + " bytes");
+    } else if (names.stream().anyMatch(Client::isBroken)) {
+      return brokenText("a name");
     }
     return inCalls(names, (some, isFirst) -> named(ResolveRequest.newBuilder().addAllNames(some)));
   }
@@ -273,6 +284,8 @@ public final class Client implements AutoCloseable {
   public CompletableFuture<Matches> find(String key, ReadAt at) {
     if (isTooLong(key)) {
       return invalid("LABELS", "a key has at most " + TEXT_BYTES_MAX + " bytes");
+    } else if (isBroken(key)) {
+      return brokenText("the key");
     }
     var first = FindRequest.newBuilder().setKey(key).setAt(at.wire).setSeen(links.seen.get());
     return findRest(first, new ArrayList<>());
@@ -295,6 +308,16 @@ public final class Client implements AutoCloseable {
 
   private static boolean isTooLong(String text) {
     return text.getBytes(UTF_8).length > TEXT_BYTES_MAX;
+  }
+
+  /** Whether it has half of a surrogate pair, which protobuf would send as "?". */
+  private static boolean isBroken(String text) {
+    return !text.isEmpty()
+        && text.codePoints().anyMatch(it -> Character.getType(it) == Character.SURROGATE);
+  }
+
+  private static <T> CompletableFuture<T> brokenText(String what) {
+    return invalid("MALFORMED", what + " has half of a surrogate pair, so it is no whole text");
   }
 
   private static long anyWallet() {
@@ -320,6 +343,9 @@ public final class Client implements AutoCloseable {
     if (!operation.labels().isEmpty() && !operation.labels().fit()) {
       return invalid(
           "LABELS", "a write may have 16 keys and 32 entries of metadata, with 1,024 bytes in all");
+    } else if (!operation.labels().isEmpty()
+        && operation.labels().texts().anyMatch(Client::isBroken)) {
+      return brokenText("a key or the metadata");
     }
     Operations.Operation wire;
     try {
@@ -349,6 +375,8 @@ public final class Client implements AutoCloseable {
     } else if (reference.getBytes(UTF_8).length > REFERENCE_BYTES_MAX) {
       return invalid(
           "REFERENCE_TOO_LONG", "a reference has at most " + REFERENCE_BYTES_MAX + " bytes");
+    } else if (isBroken(reference)) {
+      return brokenText("the reference");
     } else if (longestCode > REFERENCE_BYTES_MAX) {
       return invalid("CURRENCY_CODE", "a currency is a short code, such as EUR");
     }

@@ -32,10 +32,13 @@ public record Labels(List<String> keys, Map<String, String> metadata) {
     return keys.isEmpty() && metadata.isEmpty();
   }
 
+  Stream<String> texts() {
+    return Stream.of(keys, metadata.keySet(), metadata.values()).flatMap(it -> it.stream());
+  }
+
   boolean fit() {
-    var texts = Stream.of(keys, metadata.keySet(), metadata.values()).flatMap(it -> it.stream());
     return keys.size() <= 16
         && metadata.size() <= 32
-        && texts.mapToLong(it -> it.getBytes(UTF_8).length).sum() <= 1_024;
+        && texts().mapToLong(it -> it.getBytes(UTF_8).length).sum() <= 1_024;
   }
 }

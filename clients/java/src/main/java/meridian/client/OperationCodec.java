@@ -39,6 +39,9 @@ final class OperationCodec {
             .putAllMetadata(operation.labels().metadata());
     operation.validUntil().ifPresent(it -> wire.setValidUntil(ReadAt.nanos(it)));
     Kind kind = operation.kind();
+    if (lacksOwner(operation)) {
+      wire.clearOwner();
+    }
     if (kind instanceof Kind.Replace it) {
       wire.getHoldBuilder().setReplaces(encode(it.hold()));
       kind = it.newHold();
@@ -87,6 +90,20 @@ final class OperationCodec {
               () -> change.setRemoveLimit(WalletLimit.WALLET_LIMIT_DEBIT_LIMIT));
     }
     return wire.build();
+  }
+
+  /** Whether it is a hold with no debit whose caller has named no payer. */
+  private static boolean lacksOwner(Operation operation) {
+    List<Leg> legs;
+    if (operation.kind() instanceof Kind.HoldFor it) {
+      legs = it.legs();
+    } else if (operation.kind() instanceof Kind.HoldUntil it) {
+      legs = it.legs();
+    } else {
+      return false;
+    }
+    return legs.stream().noneMatch(leg -> leg.change() < 0)
+        && operation.owner() == Transfer.noOwner(legs);
   }
 
   private static Operations.Identity encode(Identity identity) {

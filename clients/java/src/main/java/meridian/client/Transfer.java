@@ -1,9 +1,9 @@
 package meridian.client;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import meridian.v1.Types;
 
 /**
@@ -41,11 +41,24 @@ public record Transfer(
     return new UUID(high, random.getLeastSignificantBits());
   }
 
-  /** Its owner is the lowest-numbered debited wallet. */
+  /**
+   * Its owner is the lowest-numbered debited wallet. Legs with no debit, as in a hold for zero, are
+   * invalid until {@link #withOwner} names their payer.
+   */
   public static Transfer of(UUID id, List<Leg> legs) {
-    Comparator<Leg> debitsFirst = Comparator.comparing(leg -> leg.change() >= 0);
-    var first = legs.stream().min(debitsFirst.thenComparing(Leg::wallet, Long::compareUnsigned));
-    return new Transfer(id, legs, first.map(Leg::wallet).orElse(0L), "", "");
+    var debited = legs.stream().filter(leg -> leg.change() < 0).map(Leg::wallet);
+    long owner = debited.min(Long::compareUnsigned).orElseGet(() -> noOwner(legs));
+    return new Transfer(id, legs, owner, "", "");
+  }
+
+  /** Stands for an owner that is not named. No leg has this wallet, so it can own none of them. */
+  static long noOwner(List<Leg> legs) {
+    var wallets = legs.stream().map(Leg::wallet).collect(Collectors.toSet());
+    long wallet = -1;
+    while (wallets.contains(wallet)) {
+      wallet--;
+    }
+    return wallet;
   }
 
   public Transfer withOwner(long owner) {

@@ -21,8 +21,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
@@ -255,6 +257,28 @@ class ClientTest {
     } finally {
       mayEnd.release(count);
     }
+  }
+
+  @Test
+  void halfOfASurrogatePairIsNeverSent() {
+    String cut = "a\uD83D\uDE00".substring(0, 2);
+    List<CompletableFuture<?>> calls =
+        List.of(
+            client.openNamed(List.of(cut), "", "EUR", 0, 0),
+            client.openNamed(List.of("a"), cut, "EUR", 0, 0),
+            client.resolve(List.of(cut)),
+            client.find(cut, ReadAt.STRONG),
+            client.transfer(PAYMENT.withReference(cut)),
+            client.transfer(PAYMENT.withLabels(Labels.keys(cut))),
+            client.transfer(PAYMENT.withLabels(new Labels(List.of(), Map.of("a", cut)))));
+    for (var call : calls) {
+      assertTrue(call.isCompletedExceptionally());
+      var error = assertThrows(CompletionException.class, call::join).getCause();
+      assertEquals("MALFORMED", ((MeridianException.Invalid) error).kind);
+    }
+    judge = batch -> CONFIRMED;
+    client.transfer(PAYMENT.withReference("a\uD83D\uDE00")).join();
+    assertEquals(List.of("a\uD83D\uDE00"), batches.get(0).getReferencesList());
   }
 
   @Test
