@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use crate::head::Head;
 use crate::series::{Extent, LATE_SUFFIX, Note};
@@ -17,6 +17,8 @@ pub struct Catalog {
     pub(crate) dead: Vec<Series>,
     /// When the newest segment was, by the host that wrote the head, or else by the store.
     pub written: Option<Timestamp>,
+    /// How far the ledger's time was ahead of that host's, if at all.
+    pub lead: Span,
     /// The names of all but segments.
     pub(crate) small_objects: BTreeSet<String>,
     lacks_head: bool,
@@ -54,6 +56,9 @@ impl Catalog {
         let is_past_head = head.as_ref().is_none_or(|it| it.until < newest);
         let by_store = last.filter(|_| is_past_head).map(|(_, Reverse(modified))| modified);
         let written = by_head.into_iter().chain(by_store).min();
+        let leads =
+            written.map(|it| newest - it).into_iter().chain(head.as_ref().map(|it| it.lead));
+        let lead = leads.fold(Span::ZERO, Span::max);
         for (id, series) in &mut all {
             let noted = head.iter().flat_map(|it| &it.noted).filter(|it| it.began == id.began);
             (series.since_in_head, series.lacks_head) =
@@ -63,7 +68,7 @@ impl Catalog {
             all.entry(series).or_insert_with_key(empty).head = Some(until);
         }
         let dead = tombstones.iter().filter_map(|id| all.remove(id)).collect();
-        Self { series: all.into_values().collect(), dead, written, small_objects, lacks_head }
+        Self { series: all.into_values().collect(), dead, written, lead, small_objects, lacks_head }
     }
 
     pub fn check_cluster(&self, cluster: &str) -> Result<()> {

@@ -2,7 +2,7 @@
 //! its last ones, a series looks just as it did before they were written.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use crate::landmarks::Landmarks;
 use crate::segment::Header;
@@ -25,6 +25,8 @@ pub struct Head {
     pub until: Timestamp,
     /// By its writer's host.
     pub written: Timestamp,
+    /// How far the ledger's time was ahead of that host's. Before format 29 it was not kept.
+    pub lead: Span,
     pub noted: Vec<Noted>,
     /// For the next writer. Only this part is encrypted, since `backup status` needs no key.
     state: Vec<u8>,
@@ -43,10 +45,12 @@ impl Repository {
             object => object?,
         };
         let mut parse = || {
-            let content = seal::open(None, NAME, &mut object).ok()?;
+            let mut content = seal::open(None, NAME, &mut object).ok()?;
             let (series, until, written, noted, state) =
-                <(String, _, _, _, _)>::try_from_slice(content).ok()?;
-            Some(Head { series: series.parse().ok()?, until, written, noted, state })
+                <(String, _, _, _, _)>::deserialize(&mut content).ok()?;
+            let lead =
+                if content.is_empty() { Span::ZERO } else { borsh::from_slice(content).ok()? };
+            Some(Head { series: series.parse().ok()?, until, written, lead, noted, state })
         };
         Ok(parse())
     }
@@ -63,13 +67,14 @@ impl Repository {
         series: &SeriesId,
         header: &Header,
         landmarks: &Landmarks,
-        written: Timestamp,
+        (written, lead): (Timestamp, Span),
         noted: &[Noted],
         is_first: bool,
     ) -> Result<()> {
         let state = borsh::to_vec(&(header, landmarks)).expect("it encodes");
         let state = seal::seal(self.key.as_ref(), NAME, [&state, &[]]);
-        let head = borsh::to_vec(&(series.to_string(), header.end.until, written, noted, state));
+        let head =
+            borsh::to_vec(&(series.to_string(), header.end.until, written, noted, state, lead));
         let object = seal::seal(None, NAME, [&head.expect("it encodes"), &[]]);
         self.objects.put(NAME.into(), object).await?;
         if is_first {

@@ -43,8 +43,12 @@ const SILENCE: Duration = Duration::from_millis(500);
 pub trait Source {
     fn cluster_id(&self) -> &str;
     fn sharding(&self) -> Sharding;
-    /// By this host's clock, which the ledger's may be far ahead of. It only tells the backup's age.
+    /// By this host's clock, which the ledger's may be far ahead of.
     fn host_time(&self) -> Timestamp;
+    /// The most by which the ledger's present has been seen ahead of that clock.
+    fn lead(&self) -> Span {
+        Span::ZERO
+    }
     /// Without a timestamp, it picks one above all that has been confirmed.
     fn audit(&self, at: Option<Timestamp>) -> impl Future<Output = Result<Audited>>;
     fn feed(&self, query: Query) -> impl Feed;
@@ -453,7 +457,7 @@ impl<'a, S: Source> Writer<'a, S> {
                 id,
                 &header,
                 &landmarks,
-                source.host_time(),
+                (source.host_time(), source.lead()),
                 &noted,
                 is_first,
             );

@@ -191,10 +191,19 @@ fn sentence(proved: &Proved) -> String {
                     text += &format!(" (held {})", word(&leg["held"]));
                 }
             }
-            for field in ["original", "terms", "valid_until", "reference"] {
+            for field in ["original", "expires", "terms", "valid_until", "reference"] {
                 if content[field].is_string() {
                     text += &format!(", {field} \"{}\"", word(&content[field]));
                 }
+            }
+            for key in content["keys"].as_array().into_iter().flatten() {
+                text += &format!(", key \"{}\"", word(key));
+            }
+            for (name, value) in content["metadata"].as_object().into_iter().flatten() {
+                text += &format!(", metadata \"{}\"=\"{}\"", name.escape_debug(), word(value));
+            }
+            if content["privileged"] == true {
+                text += ", privileged";
             }
             if is_in_doubt {
                 text += "\n  The ledger lost history about then, so it may be half applied.";

@@ -95,6 +95,9 @@ pub struct ClusterFile {
 pub struct Restored {
     pub series: String,
     pub ts: i64,
+    /// How far the former cluster's time was ahead of the hosts' clocks. Seals need it.
+    #[serde(default)]
+    pub ahead_nanos: i64,
 }
 
 /// What a later piece of a long file may have.

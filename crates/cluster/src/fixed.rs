@@ -61,7 +61,7 @@ impl ClusterFile {
     pub(crate) fn shape_with(&self, origin: Option<&Restored>) -> String {
         let Self { regions, shards, groups, replicas, .. } = self;
         let founders = self.nodes.iter().filter(|node| node.joined == 0).count();
-        let origin = origin.map_or(String::new(), |Restored { series, ts }| {
+        let origin = origin.map_or(String::new(), |Restored { series, ts, .. }| {
             format!(", restored from series = {series}, ts = {ts}")
         });
         format!(

@@ -27,7 +27,7 @@ impl ClusterFile {
         if !self.is_from_before_format_27() {
             return self.check_unedited(earlier, whose);
         }
-        if let (Some(now), Some(was @ Restored { series, ts })) =
+        if let (Some(now), Some(was @ Restored { series, ts, .. })) =
             (&self.restored, &earlier.restored)
             && now != was
         {

@@ -26,7 +26,10 @@ fn a_saved_file_reads_back_and_can_be_moved() {
 }
 
 fn restored_to(ts: i64, cluster: &ClusterFile) -> ClusterFile {
-    ClusterFile { restored: Some(Restored { series: "a".into(), ts }), ..cluster.clone() }
+    ClusterFile {
+        restored: Some(Restored { series: "a".into(), ts, ahead_nanos: 0 }),
+        ..cluster.clone()
+    }
 }
 
 #[test]

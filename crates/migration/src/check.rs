@@ -85,7 +85,7 @@ fn faulty_files(survey: &Survey) -> Result<Vec<String>> {
 
 fn origin(cluster: &ClusterFile) -> String {
     match &cluster.restored {
-        Some(Restored { series, ts }) => format!("series {series} at {ts}"),
+        Some(Restored { series, ts, .. }) => format!("series {series} at {ts}"),
         None => "none".into(),
     }
 }

@@ -85,8 +85,17 @@ impl Folder {
     ) -> Result<(Receipt, Proved)> {
         let (chain, mut receipt) = (self.chain()?, Receipt::new(identity));
         let sealed_until = chain.last().context("the folder has no seals")?.1.statement.until;
-        let mut links = Vec::new();
+        let (mut links, mut unsearched) = (Vec::new(), None);
         for (seal, link) in chain.iter().rev().take_while(|it| it.1.statement.until > after) {
+            let number = link.statement.number;
+            let notice = chain.iter().find(|it| it.1.statement.changed.contains(&number));
+            // The outcomes of a changed seal cannot be written again, and prove nothing.
+            if let Some((_, notice)) = notice.filter(|_| !self.file(number, OUTCOMES).exists()) {
+                if deadline.is_none_or(|it| link.statement.after < it) {
+                    unsearched = Some((number, notice.statement.number));
+                }
+                continue;
+            }
             let (period, outcome) = self.prove(seal, &link.statement, key_of(identity))?;
             if outcome.is_some() {
                 (receipt.outcome, receipt.periods, links) =
@@ -102,6 +111,12 @@ impl Folder {
         let notices = chain.iter().filter(|it| it.1.statement.changed.iter().any(is_used));
         receipt.notices = notices.map(|it| it.0.clone()).collect();
         if receipt.outcome.is_none() {
+            if let Some((changed, notice)) = unsearched {
+                bail!(
+                    "no intact seal has an outcome with this owner and id. It may have been in seal {changed}, \
+                     which seal {notice} declares changed"
+                );
+            }
             let Some(deadline) = deadline else {
                 bail!(
                     "the seals, which end at {sealed_until}, have no outcome with this owner and id. \

@@ -5,10 +5,11 @@
 //!
 //! - reads again the sealed periods that the loss can have touched, and goes on past any that differ only if told to;
 //! - declares doubt up to the present, since the ledger tells when a loss began, and not when it ended.
+//!   After a restore that is the present of the former cluster, whose time may have been ahead of this one's.
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_model::feed::{Event, History};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use crate::folder::Writer;
 use crate::seal::{Link, Seal};
@@ -18,6 +19,8 @@ use crate::{Folder, Hash, SigningKey, Statement};
 pub trait Ledger {
     fn cluster_id(&self) -> &str;
     fn is_restored(&self) -> bool;
+    /// After a restore, the most by which the former cluster's time can be above this one's.
+    fn former_lead(&self) -> Span;
     /// Above every outcome that any caller has been told.
     async fn now(&self) -> Result<Timestamp>;
     /// The digest of all groups' losses below the end of this timestamp.
@@ -107,7 +110,12 @@ pub async fn seal(
         Some(last) => changed_after.is_some() || !changed.is_empty() || last.losses != history.0,
         None => ledger.is_restored() || history != History::default(),
     };
-    let doubt_until = last.map_or(Timestamp::ZERO, |it| it.doubt_until);
+    let mut doubt_until = last.map_or(Timestamp::ZERO, |it| it.doubt_until);
+    if has_new_loss {
+        let is_first_here = last.is_none_or(|it| it.cluster != ledger.cluster_id());
+        let lead = if is_first_here { ledger.former_lead() } else { Span::ZERO };
+        doubt_until = doubt_until.max(ledger.now().await? + lead);
+    }
     let statement = Statement {
         format: Default::default(),
         ledger: last.map_or(ledger.cluster_id(), |it| &it.ledger).into(),
@@ -117,7 +125,7 @@ pub async fn seal(
         until,
         size,
         root,
-        doubt_until: if has_new_loss { doubt_until.max(ledger.now().await?) } else { doubt_until },
+        doubt_until,
         changed,
         cluster: ledger.cluster_id().into(),
         losses: history.0,

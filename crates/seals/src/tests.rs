@@ -49,6 +49,7 @@ fn payment(id: i64) -> Event {
 struct Memory {
     id: &'static str,
     is_restored: bool,
+    former_lead: i64,
     events: Vec<Event>,
     now: i64,
     lost_after: Cell<Option<i64>>,
@@ -63,6 +64,10 @@ impl Ledger for Memory {
 
     fn is_restored(&self) -> bool {
         self.is_restored
+    }
+
+    fn former_lead(&self) -> Span {
+        Span::from_nanos(self.former_lead)
     }
 
     async fn now(&self) -> Result<Timestamp> {
@@ -384,6 +389,33 @@ async fn a_chain_that_begins_late_or_after_a_restore_proves_no_earlier_absence()
             absence(99, 15, 20)
         );
     }
+}
+
+#[tokio::test]
+async fn no_absence_is_proved_for_a_time_that_the_former_cluster_can_have_used() {
+    let mut world = World::sealed(10, &[10]).await;
+    (world.ledger.id, world.ledger.is_restored) = ("second", true);
+    (world.ledger.now, world.ledger.former_lead) = (15, 40);
+    for end in [15, 30, 60] {
+        world.seal(until(end)).await.unwrap();
+    }
+    fails(world.receipt(99, 20, Some(30)), "may lack outcomes up to 55");
+    assert_eq!(verify(&[&world.receipt(99, 55, Some(60)).unwrap()]).unwrap(), absence(99, 55, 60));
+}
+
+#[tokio::test]
+async fn the_seals_before_a_changed_one_give_receipts_once_their_outcomes_are_written_again() {
+    let mut world = World::sealed(20, &[10, 20]).await;
+    let kept = verify(&[&world.receipt(5, 0, None).unwrap()]).unwrap();
+    for number in [1, 2] {
+        fs::remove_file(world.folder().seal_path(number).with_extension("outcomes")).unwrap();
+    }
+    world.ledger.events.truncate(12);
+    (world.ledger.id, world.ledger.is_restored, world.ledger.now) = ("second", true, 31);
+    world.seal(Request { rechecks: true, accepts_changes: true, ..until(30) }).await.unwrap();
+    assert_eq!(verify(&[&world.receipt(5, 0, None).unwrap()]).unwrap(), kept);
+    fails(world.receipt(11, 0, None), "seal 3 declares");
+    fails(world.receipt(99, 0, Some(30)), "seal 3 declares");
 }
 
 #[tokio::test]

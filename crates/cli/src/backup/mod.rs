@@ -207,7 +207,8 @@ fn back_up(args: Args) -> Result<()> {
     };
     block_on(async {
         let client = Client::new(&cluster, Options { role: Role::Auditor, ..Options::default() })?;
-        let source = Cluster { sharding: cluster.sharding(), id: cluster.id, client };
+        let source =
+            Cluster { sharding: cluster.sharding(), id: cluster.id, client, lead_nanos: 0.into() };
         if !args.follow {
             report(Writer::new(&repository, &source).catch_up().await?.at)?;
             if let Some(age) = args.prune {

@@ -11,7 +11,7 @@ use meridian_fleet::Lifetime;
 use meridian_model::feed::{Event, Kind};
 use meridian_model::{Fingerprint, NodeId, Sharding, Verdict};
 use meridian_node::{Founders, GroupBuilder, OpenError, RESTORING};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 use rayon::prelude::*;
 use serde_json::json;
 
@@ -64,18 +64,20 @@ impl InitArgs {
         let Some(url) = &self.from else { return Ok(None) };
         let catalog =
             block_on(async { Ok(KeyArg { key_file: None }.open(url)?.catalog().await?) })?;
-        self.point.find(catalog).map(|(series, at)| Some(restored(&series, at)))
+        let lead = catalog.lead;
+        self.point.find(catalog).map(|(series, at)| Some(restored(&series, at, lead)))
     }
 }
 
-fn restored(series: &Series, at: Timestamp) -> Restored {
-    Restored { series: series.id.to_string(), ts: at.as_nanos() }
+fn restored(series: &Series, at: Timestamp, lead: Span) -> Restored {
+    Restored { series: series.id.to_string(), ts: at.as_nanos(), ahead_nanos: lead.as_nanos() }
 }
 
 struct Restore {
     repository: Repository,
     series: Series,
     at: Timestamp,
+    lead: Span,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -84,7 +86,7 @@ pub fn run(args: Args) -> Result<()> {
     if let (Some(path), Some(name)) = (args.cluster, &args.name) {
         let file = ClusterFile::load(path)?;
         let why = "a restore makes a new cluster: write its file with `meridian init --from URL`";
-        let Restored { series, ts } = file.restored.as_ref().ok_or(Usage(why.into()))?;
+        let Restored { series, ts, .. } = file.restored.as_ref().ok_or(Usage(why.into()))?;
         let at = Some(Moment::At(Timestamp::from_nanos(*ts)));
         let series = series.parse()?;
         ensure!(
@@ -97,6 +99,7 @@ pub fn run(args: Args) -> Result<()> {
         cluster = Some((file, id));
     }
     let (repository, catalog) = block_on(args.from.open())?;
+    let lead = catalog.lead;
     let (series, at) = match &point {
         // The cluster file has a series even if `init` was given none. That must not waive its checks.
         &PointArgs { at: Some(Moment::At(at)), series: Some(ref id) } if !is_named => {
@@ -105,7 +108,7 @@ pub fn run(args: Args) -> Result<()> {
         point => point.find(catalog)?,
     };
     warn_unless_compared(&series);
-    let restore = Restore { repository, series, at };
+    let restore = Restore { repository, series, at, lead };
     let (fingerprint, next) = if let Some((cluster, node)) = cluster {
         let folder = cluster.locate(&cluster.nodes[usize::from(node)].data_dir);
         let fingerprint = fill(&folder, || block_on(restore.build(&cluster, [node])))?;
@@ -164,7 +167,7 @@ impl Restore {
         base_port: Option<u16>,
     ) -> Result<Fingerprint> {
         let mut fingerprint = Fingerprint::default();
-        let origin = Some(restored(&self.series, self.at));
+        let origin = Some(restored(&self.series, self.at, self.lead));
         let created = layout.create_with(dir, base_port, Lifetime::Detached, origin, |fleet| {
             let cluster = fleet.cluster();
             block_on(self.build(cluster, 0..cluster.nodes.len() as NodeId))
@@ -179,7 +182,7 @@ impl Restore {
         cluster: &ClusterFile,
         nodes: impl IntoIterator<Item = NodeId>,
     ) -> Result<Fingerprint> {
-        let Self { repository, series, at } = self;
+        let Self { repository, series, at, .. } = self;
         // A wrong key is found before anything is written.
         let first = Timestamp::from_nanos(1);
         Reader::new(repository, series).read(first, |(), _, _| (), |_| anyhow::Ok(())).await?;

@@ -1,5 +1,8 @@
 //! A running cluster, as the source of a backup.
 
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_backup::{Audited, Error, Feed, HalfApplied, Result, Source};
 use meridian_client::{Client, Events, Period};
@@ -16,6 +19,8 @@ pub struct Cluster {
     pub id: String,
     pub sharding: Sharding,
     pub client: Client,
+    /// For [`Source::lead`].
+    pub lead_nanos: AtomicI64,
 }
 
 fn failed(error: meridian_client::Error) -> Error {
@@ -39,6 +44,10 @@ impl Source for Cluster {
         super::host_time()
     }
 
+    fn lead(&self) -> Span {
+        Span::from_nanos(self.lead_nanos.load(Relaxed))
+    }
+
     fn sharding(&self) -> Sharding {
         self.sharding
     }
@@ -47,7 +56,12 @@ impl Source for Cluster {
         // A strong audit would do too, but is mostly refused where regions are far apart.
         let at = match at {
             Some(at) => at,
-            None => self.client.now().await.map_err(failed)?.earliest,
+            None => {
+                let asked = self.host_time();
+                let now = self.client.now().await.map_err(failed)?;
+                self.lead_nanos.fetch_max((now.latest - asked).as_nanos(), Relaxed);
+                now.earliest
+            }
         };
         let audit = self.client.audit(ReadAt::Timestamp(at)).await.map_err(failed)?;
         Ok(Audited { at: audit.timestamp, fingerprint: audit.fingerprint() })

@@ -142,6 +142,10 @@ impl Ledger for Cluster<'_> {
         self.file.restored.is_some()
     }
 
+    fn former_lead(&self) -> Span {
+        Span::from_nanos(self.file.restored.as_ref().map_or(0, |it| it.ahead_nanos))
+    }
+
     async fn now(&self) -> Result<Timestamp> {
         Ok(self.session.explain(self.client.balances(&[], ReadAt::Strong).await)?.timestamp)
     }

@@ -52,7 +52,7 @@ fn a_chain_goes_on_after_a_restore_to_another_layout_and_says_what_that_lost() {
     let (old, office) = (Cluster::start(), Office::new());
     let traffic = old.load_at(1_000, 3);
     old.run("open 5001-5002 --balance 100").succeeds();
-    old.run("hold --id 1 --expires 1h --key order 5001:-60 5002:60").succeeds();
+    old.run("hold --id 1 --expires 1h --key order --meta till=7 5001:-60 5002:60").succeeds();
     old.run("capture --id 2 --hold 5001:1").succeeds();
     old.run("transfer --id 3 --refunds 5001:2 5002:-61 5001:61").fails(1, "exceeded");
     old.run("wallet set 5001 --id 4 --debit-limit 500/24h").succeeds();
@@ -66,6 +66,9 @@ fn a_chain_goes_on_after_a_restore_to_another_layout_and_says_what_that_lost() {
     drop(old);
 
     let new = restore(backup.as_ref(), &format!("--at {restored} --shards 5"));
+    office.proved("--owner 5001 --id 1");
+    let read = format!("verify --public-key {} {}", office.path("public"), office.path("receipt"));
+    assert!(meridian(&read).succeeds().contains(r#"key "order", metadata "till"="7""#));
     let captured = office.proved("--owner 5001 --id 2");
     fs::remove_file(office.path("seals/000001.outcomes")).unwrap();
     office.receipt("--owner 5001 --id 2").fails(1, "--recheck");
@@ -111,4 +114,37 @@ fn a_payment_that_a_write_off_has_lost_is_never_proved_absent() {
     witness.seal(&cluster, "").fails(1, "in the seals [2]");
     witness.seal(&cluster, "--accept-changes").succeeds();
     witness.verify("--owner 1 --id 2").fails(1, "seal 3 declares");
+}
+
+/// The old ledger's time leaps by an hour, and it confirms a payment that a restore to before the leap loses.
+fn assert_doubt_covers_a_lost_payment(is_backed_up_after_the_leap: bool) {
+    let (old, office) = (Cluster::start(), Office::new());
+    old.open(2, 100);
+    let back_up = || old.run(&format!("backup --to {} --json", office.path("backup"))).json();
+    let (before, floor) = (nanos(&back_up()["ts"]), crate::far_ahead::seconds_from_now(3_600));
+    old.run(&format!("set time_floor_s={floor}")).succeeds();
+    crate::harness::eventually("the time has leapt", || {
+        let now = meridian_fleet::block_on(old.client.now());
+        now.is_ok_and(|it| it.earliest.as_nanos() / 1_000_000_000 >= floor.into())
+    });
+    if is_backed_up_after_the_leap {
+        back_up();
+    }
+    let lost = old.pay(1, &[(1, -7), (2, 7)]).timestamp.as_nanos();
+    drop(old);
+
+    let new = restore(office.path("backup").as_ref(), &format!("--at {before}"));
+    let doubt_until = nanos(&office.seal(&new, "").json()["doubt_until"]);
+    assert!(doubt_until >= lost, "the doubt ends below a confirmed payment");
+}
+
+#[test]
+fn after_a_restore_the_doubt_covers_how_far_the_old_ledger_was_ahead() {
+    assert_doubt_covers_a_lost_payment(true);
+}
+
+#[test]
+#[should_panic(expected = "the doubt ends below a confirmed payment")]
+fn known_bug_an_absence_is_proved_if_the_old_time_leapt_after_the_backup() {
+    assert_doubt_covers_a_lost_payment(false);
 }
