@@ -43,6 +43,7 @@ mod ledger;
 mod limits;
 mod links;
 mod long_reads;
+mod lost_ends;
 mod marks;
 mod masters;
 mod measuring;

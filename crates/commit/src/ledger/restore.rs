@@ -222,7 +222,9 @@ impl<B: Book> Ledger<B> {
     fn restore_tallies(&mut self, position: Position, content: &[u8], missing: &[Leg]) {
         for (key, amount) in tallies_of(&self.book, position, content, false) {
             let is_lost = |leg: &Leg| match Tally::of(key) {
-                Some(Tally::Drawn { original, .. }) => leg.wallet == original.owner,
+                Some(Tally::Drawn { original, .. } | Tally::Ended { hold: original }) => {
+                    leg.wallet == original.owner
+                }
                 Some(
                     Tally::Draw { slot, .. }
                     | Tally::Held { slot, .. }
@@ -230,8 +232,7 @@ impl<B: Book> Ledger<B> {
                     | Tally::Expiring { slot, .. },
                 ) => self.book.find(leg.wallet) == Some(slot),
                 Some(
-                    Tally::Ended { .. }
-                    | Tally::Replaced { .. }
+                    Tally::Replaced { .. }
                     | Tally::Amended { .. }
                     | Tally::Noted { .. }
                     | Tally::NotedBy { .. },
@@ -241,12 +242,17 @@ impl<B: Book> Ledger<B> {
             if !missing.iter().any(is_lost) {
                 self.state.digests.tally(key, amount);
                 self.book.add_to_tally(key, amount, position.timestamp);
-            } else if let Some(Tally::Drawn { original, wallet }) = Tally::of(key) {
-                self.state
-                    .agreement
-                    .lost_draws
-                    .insert((original, wallet, position.timestamp), amount);
+                continue;
             }
+            // A lost draw has a date, so it does not count against a later original of the same identity.
+            let draw = match Tally::of(key) {
+                Some(Tally::Drawn { original, wallet }) => Draw { original, wallet, amount },
+                Some(Tally::Ended { hold }) => {
+                    Draw { original: hold, wallet: hold.owner, amount: Draw::ENDS_HOLD }
+                }
+                _ => continue,
+            };
+            self.state.agreement.count_lost_draw(position.timestamp, draw);
         }
     }
 }

@@ -245,7 +245,10 @@ impl<B: Book> Ledger<B> {
             found.infer_end(self.book.tally_sum(&TallyRange::drawn_from(placed))?);
         }
         for draw in self.state.agreement.lost_draws_on(placed) {
-            found.count(draw.wallet, draw.taken());
+            // One that only carries the end has paid its wallet nothing.
+            if draw.taken() != 0 {
+                found.count(draw.wallet, draw.taken());
+            }
             if draw.ends_hold() {
                 found.end();
             }
