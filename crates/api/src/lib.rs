@@ -28,6 +28,8 @@ pub use codec::Codec;
 pub use cursor::{Cursor, Cursors, RowCursors};
 pub use failure::{BadRequest, Malformed, failure_of, status_of};
 pub use long::{Lines, Period, journal_parts, last_audit_parts, statement_part};
+use meridian_model::sizes::API_MESSAGE_BYTES_FULL as MESSAGE_BYTES_FULL;
+pub use meridian_model::sizes::API_MESSAGE_BYTES_MAX as MESSAGE_BYTES_MAX;
 pub use operations::recorded;
 pub use spacing::Spacing;
 pub use token::{Bearer, token_of};
@@ -45,12 +47,6 @@ pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descrip
 /// Among the headers of every response from a node whose [`pb::Answers::sick`] is set.
 pub const SICK_HEADER: &str = "meridian-sick";
 
-/// gRPC's default, so that a client in any language works without tuning.
-pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
-
-/// A message of many items is cut off once it passes this size.
-const MESSAGE_BYTES_FULL: usize = 256 << 10;
-
 /// The operations in one batch, and their legs. They decode to many times their size.
 pub const BATCH_OPERATIONS_MAX: usize = 4_096;
 const BATCH_OPERATION_LEGS_MAX: usize = 16_384;
@@ -58,7 +54,3 @@ const BATCH_LABELS_MAX: usize = 65_536;
 
 /// The wallets that one `OpenWallets` call may name, which bounds its memory and its duration.
 pub const OPEN_WALLETS_PER_CALL_MAX: usize = 1 << 20;
-
-// The item that fills a message is at worst a read of the most wallets.
-const _: () =
-    assert!(MESSAGE_BYTES_FULL + 8 * meridian_model::READ_WALLETS_MAX < MESSAGE_BYTES_MAX / 2);

@@ -22,6 +22,7 @@ mod replies;
 mod request;
 pub mod section;
 mod settings;
+pub mod sizes;
 mod small;
 mod topology;
 mod transfer;

@@ -6,7 +6,6 @@ mod counters;
 mod fair_queue;
 pub mod ports;
 mod retry_hint;
-pub mod sizes;
 pub mod terms;
 pub mod timing;
 mod turn;
@@ -15,5 +14,6 @@ pub mod wire;
 
 pub use counters::Counters;
 pub use fair_queue::FairQueue;
+pub use meridian_model::sizes;
 pub use retry_hint::RetryHint;
 pub use turn::{Caller, Turn};

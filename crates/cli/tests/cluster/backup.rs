@@ -22,7 +22,7 @@ use crate::harness::{BINARY, Cluster, Ran, assert_sound, eventually, meridian, n
 
 /// All that a cluster says of the time up to one timestamp, in a form that no layout changes.
 #[derive(PartialEq)]
-struct Past {
+pub struct Past {
     fingerprint: Fingerprint,
     journal: Vec<Commit>,
     decisions: Vec<(Position, Transfer, Outcome)>,
@@ -30,7 +30,7 @@ struct Past {
     statements: Vec<StatementLine>,
 }
 
-fn past(client: &Client, at: Timestamp) -> Past {
+pub fn past(client: &Client, at: Timestamp) -> Past {
     block_on(async {
         let period = Period { until: ReadAt::Timestamp(at), ..Period::all() };
         let fingerprint = client.audit(period.until).await.unwrap().fingerprint();
@@ -63,7 +63,7 @@ pub fn ts(ran: Ran) -> Timestamp {
     Timestamp::from_nanos(nanos(&ran.json()["ts"]))
 }
 
-fn back_up(cluster: &Cluster, place: &Path) -> Timestamp {
+pub fn back_up(cluster: &Cluster, place: &Path) -> Timestamp {
     ts(cluster.run(&format!("backup --to {} --json", place.display())))
 }
 
@@ -129,7 +129,7 @@ impl Drop for Follower {
     }
 }
 
-fn now(cluster: &Cluster) -> Timestamp {
+pub fn now(cluster: &Cluster) -> Timestamp {
     block_on(cluster.client.audit(ReadAt::Strong)).unwrap().timestamp
 }
 

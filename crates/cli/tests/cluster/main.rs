@@ -85,5 +85,6 @@ mod truthful;
 mod unary;
 mod upgrade;
 mod wallet_limits;
+mod widest;
 mod write_off;
 mod written_off;

@@ -31,7 +31,7 @@ impl<R: Row> Outbox<R> {
     ) -> &mut Vec<R> {
         let empty = || (to, Batch::new(head));
         let open = self.open.entry(group).or_insert_with(empty);
-        if open.0 != to || open.1.head != head || open.1.rows.len() == R::MAX {
+        if open.0 != to || open.1.head != head || open.1.is_full() {
             let (to, batch) = std::mem::replace(open, empty());
             send(peers, to, group, (self.message)(batch));
         }

@@ -8,15 +8,13 @@ use meridian_time::Timestamp;
 
 use super::validation::is_stamp;
 use crate::ports::{Serial, Slot, TallyKey};
+pub use crate::sizes::LISTED_MAX;
 
 /// Since the epoch. A posting belongs to the first whole second at or above its timestamp.
 pub type Second = u32;
 
 /// Of the losses in the sender's history, oldest first. They tell that history from its others.
 pub type LossTerms = Vec<u64>;
-
-/// No page of postings is longer.
-pub const LISTED_MAX: usize = 1_024;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum AgreementMessage {

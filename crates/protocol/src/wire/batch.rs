@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 
 use super::{AttemptId, encode};
 use crate::ports::Serial;
-use crate::sizes::BATCH_ROWS_MAX;
+use crate::sizes::{BATCH_ROWS_MAX, NARROW_LEGS_MAX};
 
 /// A thread keeps so many emptied lists of each kind of row. Unlike the allocator's memory, they are still in its cache.
 const SPARES_MAX: usize = 64;
@@ -42,6 +42,11 @@ pub trait Row: Sized + 'static {
     /// The most in one batch.
     const MAX: usize;
 
+    /// Whether it is so long that no other may follow it in its batch.
+    #[inline(always)]
+    fn is_wide(&self) -> bool {
+        false
+    }
     fn spares() -> &'static Spares<Self>;
     fn put_head(head: &Self::Head, out: &mut Vec<u8>);
     fn take_head(input: &mut Unpacker) -> Option<Self::Head>;
@@ -144,6 +149,11 @@ impl<R: Row> Batch<R> {
         Self { head, rows: R::spares().with_borrow_mut(Vec::pop).unwrap_or_default() }
     }
 
+    #[inline(always)]
+    pub fn is_full(&self) -> bool {
+        self.rows.len() == R::MAX || self.rows.last().is_some_and(R::is_wide)
+    }
+
     #[inline(never)]
     pub(super) fn put(&self, out: &mut Vec<u8>) {
         R::put_head(&self.head, out);
@@ -230,6 +240,12 @@ const HAS_PLAN: u64 = 1 << 10;
 impl Row for Prepare {
     type Head = PrepareHead;
     const MAX: usize = BATCH_ROWS_MAX;
+
+    #[inline(always)]
+    fn is_wide(&self) -> bool {
+        let draw = self.plan.as_ref().and_then(|it| it.draw.as_ref());
+        draw.map_or(self.legs.len(), |it| it.legs.len()) > NARROW_LEGS_MAX
+    }
 
     fn spares() -> &'static Spares<Self> {
         &SPARE_PREPARES
@@ -339,9 +355,13 @@ impl Prepare {
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::{Action, Step, scatter};
+    use meridian_model::{
+        Action, AskedLeg, Expiry, Kind, LEGS_MAX, MEMO_BYTES_MAX, Operation, Plan, Step, Transfer,
+        scatter,
+    };
 
     use super::*;
+    use crate::sizes::{MESSAGE_BYTES_MAX, prepare_bytes};
 
     fn assert_round_trip<R: Row + PartialEq + std::fmt::Debug>(batch: Batch<R>) {
         let mut bytes = vec![];
@@ -390,6 +410,58 @@ mod tests {
         let watermark = Serial { term: u64::MAX, sequence: 3 };
         let head = PrepareHead { owner: GroupId::MAX, term: 4, watermark, participant_term: 5 };
         assert_round_trip(Batch { head, rows: numbers().map(prepare).collect() });
+    }
+
+    /// The replacement of a hold, for a participant that has all its legs and is to note it.
+    fn longest_prepare(legs: usize) -> Prepare {
+        let (identity, at) = (Identity { owner: u64::MAX, id: u128::MAX }, Timestamp::MAX);
+        let (wallet, change, currency) = (u64::MAX, i64::MAX, Currency(*b"EUR"));
+        let expiry = Expiry::At(at);
+        let action = Action::Replace { released: change, reserved: change, expiry };
+        let steps = vec![Step { wallet, currency, action }; legs];
+        let plan = Plan { hold: Some((identity.id, expiry)), steps };
+        let asked = vec![AskedLeg { wallet, change, currency: Some(currency) }; legs];
+        let kind = Kind::Replace { hold: identity, legs: asked, expiry };
+        let operation = Operation { plan: plan.clone(), kind, deadline: Some(at) };
+        let legs = vec![Leg { wallet, change }; legs];
+        let draw = Transfer {
+            identity,
+            legs: legs.iter().copied().collect(),
+            currency: None,
+            memo: "x".repeat(MEMO_BYTES_MAX).as_str().into(),
+            operation: Some(Box::new(operation)),
+        };
+        Prepare {
+            sequence: 1 << 63,
+            identity,
+            stamp: at,
+            since: Timestamp::ZERO,
+            currency,
+            is_funded: true,
+            depth: u32::MAX,
+            needs_clock: true,
+            is_careful: true,
+            may_ride: true,
+            is_harmless: true,
+            is_backed: true,
+            is_trial: true,
+            legs: legs.into(),
+            plan: Some(Box::new(GroupPlan { own: plan, draw: Some(draw), ends_hold: true })),
+        }
+    }
+
+    #[test]
+    fn the_longest_prepares_fit_the_table_of_sizes_and_a_full_batch_of_them_fits_a_message() {
+        for legs in [1, NARROW_LEGS_MAX, NARROW_LEGS_MAX + 1, LEGS_MAX] {
+            let (mut batch, mut bytes) = (Batch::new(PrepareHead::default()), vec![]);
+            longest_prepare(legs).put(&mut bytes, &mut Stamped::default());
+            assert!(bytes.len() <= prepare_bytes(legs), "{legs} legs take {}", bytes.len());
+            while !batch.is_full() {
+                batch.rows.push(longest_prepare(legs));
+            }
+            batch.put(&mut bytes);
+            assert!(bytes.len() <= MESSAGE_BYTES_MAX, "{legs} legs take {}", bytes.len());
+        }
     }
 
     #[test]

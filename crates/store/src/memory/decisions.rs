@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable, bytes_of};
 use meridian_engine::{Decision, PackedDecision, Serial};
+use meridian_model::sizes::DECISION_BYTES_MAX;
 use meridian_model::{Identity, Position, Verdict, prefetch_beyond};
 use meridian_time::Timestamp;
 use siphasher::sip::SipHasher13;
@@ -19,7 +20,11 @@ use crate::book::{Encoded, Firsts};
 use crate::codec::{self, unsign};
 use crate::host::Host;
 
+/// A decision begins within so many bytes of its page's start. A longer one has a page to itself.
 const PAGE_BYTES: usize = u16::MAX as usize;
+/// In a row's length.
+const IS_DECLINED: u32 = 1 << 31;
+const _: () = assert!(DECISION_BYTES_MAX < IS_DECLINED as usize);
 const ZONE_ROWS: u32 = 256;
 /// Runs keep every hash. Even among 100 billion, only one new identity in 2,800 then finds its own.
 const HASH_BITS: u32 = 48;
@@ -59,9 +64,9 @@ struct Row {
     own_posting: Link,
     /// Where its bytes are: its content, and before that its [verdict](codec::put_verdict) unless it is confirmed.
     page: u32,
+    /// With [`IS_DECLINED`].
+    length: u32,
     start: u16,
-    length: u16,
-    is_confirmed: u16,
     /// Of those bytes, and of the row.
     parities: [u8; 2],
 }
@@ -70,6 +75,11 @@ impl Row {
     #[inline]
     fn is_intact(&self) -> bool {
         parity(bytes_of(self)) == 0
+    }
+
+    #[inline]
+    fn length(&self) -> usize {
+        (self.length & !IS_DECLINED) as usize
     }
 
     #[inline]
@@ -117,9 +127,9 @@ impl Decisions {
         page.extend_from_slice(decision.content);
         let (Position { timestamp, identity }, Serial { term, sequence }) =
             (decision.position, decision.attempt);
-        let (id, length) = (bytemuck::cast::<_, [u64; 2]>(identity.id), page.len() - start);
-        let small =
-            (number ^ start ^ length ^ usize::from(is_confirmed)) as u64 ^ u64::from(own_posting);
+        let id = bytemuck::cast::<_, [u64; 2]>(identity.id);
+        let length = (page.len() - start) as u32 | if is_confirmed { 0 } else { IS_DECLINED };
+        let small = (number ^ start) as u64 ^ u64::from(length ^ own_posting);
         let fields =
             timestamp.as_nanos() as u64 ^ identity.owner ^ id[0] ^ id[1] ^ term ^ sequence ^ small;
         let row = self.rows.push(Row {
@@ -129,9 +139,8 @@ impl Decisions {
             attempt: [term, sequence],
             own_posting,
             page: number as u32,
+            length,
             start: start as u16,
-            length: length as u16,
-            is_confirmed: is_confirmed.into(),
             parities: [bytes_parity, bytes_parity ^ parity_of_word(fields)],
         });
         match self.zones.get_mut((row / ZONE_ROWS) as usize) {
@@ -142,13 +151,13 @@ impl Decisions {
 
     #[cold]
     fn add_page(&mut self, room: usize) {
-        assert!(room <= PAGE_BYTES, "a checked transfer is not this large");
         // The first page grows by itself, since most of 2,000 small books never fill it.
-        self.pages.push(Vec::with_capacity(if self.pages.is_empty() { 0 } else { PAGE_BYTES }));
+        let usual = if self.pages.is_empty() { 0 } else { PAGE_BYTES };
+        self.pages.push(Vec::with_capacity(room.max(usual)));
     }
 
     fn checked(&self, row: &Row) -> Result<PackedDecision<'_>, Flipped> {
-        let bytes = || &self.pages[row.page as usize][row.start.into()..][..row.length.into()];
+        let bytes = || &self.pages[row.page as usize][row.start.into()..][..row.length()];
         (row.is_intact() && parity(bytes()) == row.parities[0])
             .then(|| self.packed(row).0)
             .ok_or(Flipped)
@@ -161,11 +170,11 @@ impl Decisions {
             (row.attempt, &self.pages[row.page as usize][row.start.into()..]);
         let mut decision =
             PackedDecision::confirmed(row.position(), Serial { term, sequence }, bytes);
-        if row.is_confirmed == 0 {
+        if row.length & IS_DECLINED != 0 {
             decision = codec::with_verdict(decision).expect("we encoded it");
         }
         let padded = decision.content;
-        let content = &bytes[bytes.len() - padded.len()..row.length.into()];
+        let content = &bytes[bytes.len() - padded.len()..row.length()];
         (PackedDecision { content, ..decision }, padded)
     }
 
@@ -343,5 +352,26 @@ fn no_flipped_bit_hides_or_changes_a_decision() {
         assert_eq!(index.find(&decisions, identity), Err(Flipped), "bit {bit}");
         let mut firsts = Firsts::new(Position::end_of(Timestamp::ZERO), Timestamp::MAX, 9);
         assert_eq!(decisions.journal(&mut firsts), Err(Flipped), "bit {bit}");
+    }
+}
+
+#[test]
+fn a_decision_that_is_longer_than_a_page_comes_back_among_short_ones() {
+    let (mut decisions, mut written) = (Decisions::default(), vec![]);
+    let lengths = [9, PAGE_BYTES - 40, 9, PAGE_BYTES, PAGE_BYTES + 1, 9, DECISION_BYTES_MAX, 9];
+    for (id, length) in (0..).zip(lengths.repeat(2)) {
+        let position = Position { timestamp: Timestamp::ZERO, identity: Identity { owner: 1, id } };
+        let content = Vec::from_iter((0..length).map(|at| (at % 251) as u8));
+        let mut decision = PackedDecision::confirmed(position, Serial::default(), &content);
+        if id >= lengths.len() as u128 {
+            decision.verdict = Verdict::Declined { wallet: u64::MAX };
+            decision.reason = Some(meridian_model::Reason::Funds);
+        }
+        decisions.push(&decision, 0);
+        written.push((decision.verdict, content));
+    }
+    for (row, (verdict, content)) in (0..).zip(written) {
+        let read = decisions.checked(&decisions.rows[row]).unwrap();
+        assert!(read.verdict == verdict && read.content == content, "row {row}");
     }
 }

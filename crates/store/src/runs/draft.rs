@@ -7,6 +7,8 @@ use crate::codec::put_unsigned;
 /// A block is closed at this weight, which packs to 3 to 8 KiB. Smaller ones make a lookup cheaper,
 /// and a scan and the table's size dearer.
 const BLOCK_WEIGHT: usize = 9 << 10;
+// The numbers of the longest row take under three times what it weighs.
+const _: () = assert!(3 * BLOCK_WEIGHT <= meridian_model::sizes::BLOCK_BYTES_FULL);
 /// So many distances fill whole bytes at any width.
 const GROUP: usize = 8;
 

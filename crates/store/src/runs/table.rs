@@ -10,6 +10,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::sizes;
 
 use super::block::Block;
 use super::file::{RunFile, Source, Stream};
@@ -18,8 +19,7 @@ use crate::cache::Patience;
 use crate::codec::{Input, put_signed};
 use crate::failure::{Outcome, ensure};
 
-/// Well above a block that ends in the largest row.
-pub const BLOCK_BYTES_MAX: u32 = 256 << 10;
+pub const BLOCK_BYTES_MAX: u32 = sizes::BLOCK_BYTES_MAX as u32;
 const HEIGHT_MAX: u8 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
