@@ -217,8 +217,11 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
         Request::Scan { group, scan, .. } if let Some(wallet) = scan.wallet() => {
             sharding.group_of(wallet) == *group
         }
-        Request::Scan { group, .. } => *group < sharding.groups,
-        Request::Now
+        Request::Scan { group, .. } if *group >= sharding.groups => {
+            return Err(Invalid::Malformed { why: "the cluster has no group of that number" });
+        }
+        Request::Scan { .. }
+        | Request::Now
         | Request::Transfer(_)
         | Request::Lookup(_)
         | Request::Find(_)

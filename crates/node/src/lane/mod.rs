@@ -162,9 +162,10 @@ impl Lanes {
         self.lanes.iter().all(|lane| lane.report.borrow().is_some())
     }
 
+    /// A caller may name a group that does not exist. That goes to the first lane, whose engine rejects it.
     #[inline(always)]
     pub fn of_group(&self, group: GroupId) -> usize {
-        self.lane_of[group as usize].into()
+        self.lane_of.get(group as usize).map_or(0, |&lane| lane.into())
     }
 
     /// Any lane would do, but this one saves a hop whenever this node leads the group.
