@@ -7,8 +7,7 @@ use crate::half_applied::{start_with_groups_apart, write_off};
 use crate::harness::Cluster;
 
 fn state_of_the_hold(cluster: &Cluster) -> Value {
-    cluster.run("lookup --owner 1 --id 1 --timeout 2m --json").json()["remainder"]["hold_state"]
-        .take()
+    cluster.run("lookup --owner 1 --id 1 --timeout 2m --json").json()["hold_state"].take()
 }
 
 /// Wallet 1 is the shop. `ending` may name its customer as `PAYER`.
