@@ -33,3 +33,9 @@ fn a_full_page_ends_between_two_timestamps() {
     assert_eq!(page(3), DebitPage { debits: vec![(at(1), -3)], postings: 2, full_at: Some(at(4)) });
     assert_eq!((page(5).debits.len(), page(5).full_at), (3, None));
 }
+
+/// What a posting adds to its wallet's debits.
+#[inline(always)]
+pub fn debit_of(change: i64) -> u128 {
+    change.min(0).unsigned_abs().into()
+}

@@ -30,7 +30,7 @@ use meridian_model::{
 };
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
-pub use debits::DebitPage;
+pub use debits::*;
 pub use digest::{hash_words, posting_digest};
 pub use disk::*;
 pub use hold_sums::HoldSums;

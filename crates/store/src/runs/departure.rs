@@ -10,6 +10,7 @@ use super::file::Prefix;
 use super::rows::{DecisionRow, PostingRow};
 use super::run::{DECISIONS, POSTINGS, Run, TOTALS};
 use super::stub::Head;
+use super::table::Root;
 use super::{RunArchive, write};
 use crate::bucket::{Content, Locator, Name, Upload};
 use crate::budget::Booking;
@@ -21,6 +22,8 @@ pub struct Departure {
     /// Without its runs, so that a slow upload keeps no others on the disk.
     book: RunArchive,
     base: Option<Arc<Run>>,
+    /// Of the totals of debits in that.
+    debits: Option<Root>,
     run: Arc<Run>,
 }
 
@@ -34,9 +37,11 @@ impl RunArchive {
     /// For the oldest ordinary run, if it has nothing above `until`.
     pub fn next_departure(&self, until: Timestamp) -> Option<Departure> {
         let run = self.local_runs().first().filter(|run| run.summary.newest <= until)?.clone();
+        let last_stub = self.runs[..self.first_local()].last().and_then(|it| it.stub.as_ref());
         Some(Departure {
             book: Self { runs: Vec::new(), screen: None, union: None, ..self.clone() },
             base: self.base().cloned(),
+            debits: last_stub.and_then(|it| it.head.debits.flatten()),
             run,
         })
     }
@@ -75,7 +80,7 @@ impl Departure {
 
         let create = || Ok::<_, io::Error>(folder.create(*group, hasher.seed())?.paced(booking()));
         let inputs: Vec<_> = self.base.iter().chain([run]).cloned().collect();
-        let (base, totals_bytes) = write::base(create()?.optional(), &inputs)?;
+        let (base, totals_bytes, debits) = write::base(create()?.optional(), &inputs, self.debits)?;
         let name = Name { content: Content::Totals, ..rows.name };
         self.upload(&base, &mut upload(Locator { name, bytes: totals_bytes, ..rows }))?;
 
@@ -88,7 +93,15 @@ impl Departure {
             oldest: self.oldest()?,
             has_identities: true,
             parts_offset: run.summary.bytes,
+            debits: Some(debits),
             uploader: Some(folder.bucket.peers()?.me()),
+        };
+        #[cfg(test)]
+        let head = Head {
+            debits: head
+                .debits
+                .filter(|_| !folder.omits_debits.load(std::sync::atomic::Ordering::Relaxed)),
+            ..head
         };
         let stub = write::stub(create()?.optional(), run, &head)?;
         stub.stub.iter().for_each(|it| it.custody.note_uploaded());

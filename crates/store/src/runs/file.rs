@@ -58,6 +58,9 @@ pub struct RunFolder {
     asked_at: Mutex<Option<Duration>>,
     pub counters: Arc<Counters>,
     pub closing: Arc<Closing>,
+    /// Runs and stubs are then written as format 28 had them.
+    #[cfg(test)]
+    pub omits_debits: AtomicBool,
 }
 
 fn parse_name(name: &str) -> Option<(GroupId, u64)> {
@@ -107,6 +110,8 @@ impl RunFolder {
             asked_at: Mutex::default(),
             counters,
             closing,
+            #[cfg(test)]
+            omits_debits: false.into(),
         }))
     }
 

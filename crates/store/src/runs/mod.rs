@@ -11,6 +11,7 @@
 
 mod bare;
 mod block;
+mod debits;
 mod departure;
 mod draft;
 mod file;

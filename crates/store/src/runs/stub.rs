@@ -45,6 +45,9 @@ pub struct Head {
     pub uploader: Option<NodeId>,
     /// Where the run's parts begin in the object of its rows. Before format 28 there were none.
     pub parts_offset: u64,
+    /// Of each wallet's debits in this run and the archived ones before it. They lie behind those totals.
+    /// Before format 29 there was no such table, and the debits of those runs count in no later one.
+    pub debits: Option<Option<Root>>,
 }
 
 impl Head {

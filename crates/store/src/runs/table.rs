@@ -10,12 +10,14 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_engine::debit_of;
 
 use super::block::Block;
 use super::file::{RunFile, Source, Stream};
 use super::parts::IN_PARTS;
+use super::rows::PostingRow;
 use crate::cache::Patience;
-use crate::codec::{Input, put_signed};
+use crate::codec::{Input, put_signed, put_unsigned, sign};
 use crate::failure::{Outcome, ensure};
 
 /// Well above a block that ends in the largest row.
@@ -43,6 +45,32 @@ pub struct Root {
     pub height: u8,
 }
 
+/// What a leaf of postings debits. It ends the tail of the leaf's row in its parent, from format 29 on.
+#[derive(Clone, Copy)]
+pub struct LeafDebits {
+    /// In all the table's earlier leaves, of any wallet.
+    pub before: u128,
+    pub own: u128,
+}
+
+impl LeafDebits {
+    pub fn put(self, tail: &mut Vec<u8>) {
+        for sum in [self.before, self.own] {
+            put_unsigned(tail, (sum >> 64) as u64);
+            put_unsigned(tail, sum as u64);
+        }
+    }
+
+    fn of(mut rest: Input) -> io::Result<Option<Self>> {
+        if rest.0.is_empty() {
+            return Ok(None);
+        }
+        let mut sum =
+            || io::Result::Ok(u128::from(rest.unsigned()?) << 64 | u128::from(rest.unsigned()?));
+        Ok(Some(Self { before: sum()?, own: sum()? }))
+    }
+}
+
 /// A leaf in a part, as its parent knows it. That is enough for a merge to pass it on.
 #[derive(Clone, Copy)]
 pub struct SharedLeaf<const N: usize> {
@@ -52,11 +80,13 @@ pub struct SharedLeaf<const N: usize> {
     /// The first two numbers of its first row and the last, with zeros between. So it is not above that row.
     pub first: [u64; N],
     pub last: [u64; N],
+    pub debits: Option<LeafDebits>,
 }
 
 impl<const N: usize> SharedLeaf<N> {
     const KEPT_OF_FIRST: [usize; 3] = [0, if N > 1 { 1 } else { 0 }, N - 1];
 
+    /// Without its debits.
     pub fn tail(&self) -> io::Result<Vec<u8>> {
         let mut tail = borsh::to_vec(&(self.pointer, self.digest))?;
         for column in Self::KEPT_OF_FIRST {
@@ -71,7 +101,7 @@ impl<const N: usize> SharedLeaf<N> {
         for column in Self::KEPT_OF_FIRST {
             first[column] = last[column].wrapping_sub(rest.signed()? as u64);
         }
-        Ok(Self { pointer, digest, first, last })
+        Ok(Self { pointer, digest, first, last, debits: LeafDebits::of(rest)? })
     }
 
     /// Adds to the last number of all its rows.
@@ -337,6 +367,52 @@ impl<const N: usize> Cursor<N> {
             }
         }
         Ok(())
+    }
+}
+
+impl Cursor<7> {
+    /// In a table of postings, the debits of all rows before its own. None if the table has no such sums.
+    pub fn debits_before(&self) -> io::Result<Option<u128>> {
+        let Some((leaf, above)) = self.levels.split_first() else { return Ok(None) };
+        let mut before = 0;
+        if let Some(Level { block, at, .. }) = above.first() {
+            let (tail, mut rest) = (block.tail(*at), block.tail(*at));
+            let debits = match Pointer::deserialize(&mut rest)?.is_in_part() {
+                true => SharedLeaf::of([0; 7], tail)?.debits,
+                false => LeafDebits::of(Input(rest))?,
+            };
+            let Some(debits) = debits else { return Ok(None) };
+            before = debits.before;
+        }
+        Ok(Some(before.wrapping_add(leaf.debits_below(leaf.at))))
+    }
+
+    /// Passes a posting, and returns what it debits.
+    #[inline]
+    pub fn pass_debit(&mut self, source: Source) -> io::Result<u128> {
+        let Some(&[slot, .., sum]) = self.numbers() else { return Ok(0) };
+        self.advance(source)?;
+        Ok(debit_of(sign(sum).wrapping_sub(PostingRow::remaining(self.numbers(), slot))))
+    }
+
+    /// Of all rows of the [unread](Self::unread) leaf but its last, whose change only the next row tells.
+    pub fn read_debits_of_leaf(&self, source: Source) -> io::Result<u128> {
+        let unread = self.unread.expect("it is at an unread leaf");
+        let mut leaf = Level::<7> { pointer: None, block: Block::empty(), at: 0 };
+        leaf.load(source, None, unread.pointer)?;
+        Ok(leaf.debits_below(last_row(&leaf.block)))
+    }
+}
+
+impl Level<7> {
+    fn debits_below(&self, end: usize) -> u128 {
+        let mut rows = self.block.columns_from(0, PostingRow::SLOT_TIME_AND_SUM);
+        let Some(mut row) = rows.next() else { return 0 };
+        let debit = |next @ [next_slot, _, rest]: [u64; 3]| {
+            let [slot, _, sum] = std::mem::replace(&mut row, next);
+            debit_of(sign(sum).wrapping_sub(if slot == next_slot { sign(rest) } else { 0 }))
+        };
+        rows.take(end).map(debit).sum()
     }
 }
 

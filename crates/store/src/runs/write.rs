@@ -9,7 +9,7 @@ mod tables;
 use std::io;
 use std::sync::Arc;
 
-use meridian_engine::{PackedDecision, Slot, TallyKey, posting_digest, tally_digest};
+use meridian_engine::{PackedDecision, Slot, TallyKey, debit_of, posting_digest, tally_digest};
 use meridian_model::{TransferId, scatter};
 use meridian_time::Timestamp;
 
@@ -83,6 +83,8 @@ pub struct Digests {
     history: u64,
     /// The nameless postings, less the decisions that say they have one. It must end at zero.
     unpaired: u64,
+    /// The sum of the postings that are debits.
+    debits: u128,
 }
 
 #[inline]
@@ -96,13 +98,14 @@ impl Digests {
         self.history.wrapping_add(self.unpaired)
     }
 
-    fn add_shared(&mut self, sum: u64) {
+    fn add_shared(&mut self, sum: u64, debits: u128) {
         self.history = self.history.wrapping_add(sum);
+        self.debits += debits;
     }
 
     /// After shared leaves, only the sum means anything.
     fn forget_pairs(&mut self) {
-        *self = Self { history: self.sum(), unpaired: 0 };
+        *self = Self { history: self.sum(), unpaired: 0, ..*self };
     }
 
     /// Returns what it adds to the history.
@@ -110,6 +113,7 @@ impl Digests {
     fn add_posting(&mut self, row: PostingRow, change: i64) -> u64 {
         let digest = posting_digest(row.slot() as Slot, row.position(), change);
         self.history = self.history.wrapping_add(digest);
+        self.debits = self.debits.wrapping_add(debit_of(change));
         let pair = pair_digest(row.position().timestamp, change) & row.nameless_mask();
         self.unpaired = self.unpaired.wrapping_add(pair);
         digest
@@ -173,7 +177,14 @@ impl RunWriter {
         fill: impl FnOnce(&mut PostingsWriter, &mut Totals, &mut Self) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut totals = Totals::new();
-        self.table(POSTINGS, |postings, run| fill(postings, &mut totals, run))?;
+        self.table(POSTINGS, |postings, run| {
+            postings.debits_before = Some(run.out.digests.debits);
+            #[cfg(test)]
+            postings.debits_before.take_if(|_| {
+                run.out.file.folder.omits_debits.load(std::sync::atomic::Ordering::Relaxed)
+            });
+            fill(postings, &mut totals, run)
+        })?;
         totals.close_row(&mut self.out)?;
         self.summary.roots[TOTALS.0] = totals.table.finish(&mut self.out)?;
         Ok(())

@@ -7,15 +7,16 @@ use meridian_engine::Slot;
 use meridian_model::{Identity, Position};
 
 use super::merge::merge_tallies;
-use super::{Digests, Inputs, RunWriter, Totals};
+use super::{Digests, Inputs, Output, RunWriter, TableWriter, Totals};
 use crate::cache::Patience;
+use crate::runs::debits::{total_of, total_row};
 use crate::runs::file::FileWriter;
 use crate::runs::rows::{DecisionRow, PostingRow};
 use crate::runs::run::{
     DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TALLIES, TOTALS, totals_of,
 };
 use crate::runs::stub::{BASE_LEVEL, Head, STUB_LEVEL};
-use crate::runs::table::Cursor;
+use crate::runs::table::{Cursor, Root};
 
 /// A run's totals, by slot.
 struct TotalsReader<'a> {
@@ -47,9 +48,13 @@ impl<'a> TotalsReader<'a> {
     }
 }
 
-/// `runs` are the last base, if there is one, and the run that leaves. The totals come first in the file,
-/// and their length is returned too.
-pub fn base(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<(Run, u64)> {
+/// `runs` are the last base, if there is one, and the run that leaves. `debits` is the root of that
+/// base's totals of debits. Both kinds of totals come first in the file. Their length and the new root are returned too.
+pub fn base(
+    file: FileWriter,
+    runs: &[Arc<Run>],
+    debits: Option<Root>,
+) -> io::Result<(Run, u64, Option<Root>)> {
     let (mut base, mut totals) = (RunWriter::new(file, BASE_LEVEL), Totals::new());
     let mut inputs = runs.iter().map(TotalsReader::new).collect::<io::Result<Vec<_>>>()?;
     while let Some(slot) = inputs.iter().filter_map(|it| Some(it.rest.last()?.0)).min() {
@@ -62,6 +67,7 @@ pub fn base(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<(Run, u64)> {
     }
     totals.close_row(&mut base.out)?;
     base.summary.roots[TOTALS.0] = totals.table.finish(&mut base.out)?;
+    let debits = add_up_debits(runs, debits, &mut base.out)?;
     let totals_bytes = base.out.file.offset();
     base.merge(OPENINGS, runs)?;
     keep_last_decisions(runs, &mut base)?;
@@ -71,7 +77,34 @@ pub fn base(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<(Run, u64)> {
     keep_last_postings(runs, &mut base)?;
     // Each stub keeps the digest of its whole run, tallies included.
     base.out.digests = Digests::default();
-    Ok((base.finish()?, totals_bytes))
+    Ok((base.finish()?, totals_bytes, debits))
+}
+
+/// A wallet that has never been debited gets no row.
+fn add_up_debits(
+    runs: &[Arc<Run>],
+    earlier: Option<Root>,
+    out: &mut Output,
+) -> io::Result<Option<Root>> {
+    let (base, run) = (&runs[0], &runs[runs.len() - 1]);
+    let (mut earlier, mut postings) = (Cursor::new(earlier), run.scan(POSTINGS)?);
+    earlier.seek(base.source(), &[0; 3])?;
+    let mut table = TableWriter::<3>::new(None);
+    loop {
+        let slots = [earlier.numbers().map(|it| it[0]), postings.numbers().map(|it| it[0])];
+        let Some(slot) = slots.into_iter().flatten().min() else { return table.finish(out) };
+        let mut debits = 0;
+        if let Some(row) = earlier.numbers().filter(|it| it[0] == slot) {
+            debits = total_of(row);
+            earlier.advance(base.source())?;
+        }
+        while postings.numbers().is_some_and(|it| it[0] == slot) {
+            debits += postings.pass_debit(run.source())?;
+        }
+        if debits > 0 {
+            table.push(out, total_row(slot, debits), &[])?;
+        }
+    }
 }
 
 /// All those of the base's newest timestamp, or none if an earlier base may have left some out.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crate::runs::FAN_IN;
 use crate::runs::block::Columns;
+use crate::runs::file::Source;
 use crate::runs::run::{Run, Table};
 use crate::runs::table::{Cursor, SharedLeaf};
 
@@ -119,19 +120,27 @@ impl<'a, const N: usize> Inputs<'a, N> {
 
     /// Passes the lowest rows, if they are a whole leaf in a part. Returns that, with its offset among all the
     /// inputs' parts, and the cursor that had it. Otherwise the lowest row is at hand.
+    /// `before_passing` is shown that cursor while it is still at the leaf.
     #[inline(always)]
-    pub fn take_leaf(&mut self) -> io::Result<Option<(SharedLeaf<N>, &Cursor<N>)>> {
-        if self.lowest().unread().is_some() { self.take_or_open() } else { Ok(None) }
+    pub fn take_leaf(
+        &mut self,
+        before_passing: impl FnOnce(&Cursor<N>, Source) -> io::Result<()>,
+    ) -> io::Result<Option<(SharedLeaf<N>, &Cursor<N>)>> {
+        if self.lowest().unread().is_some() { self.take_or_open(before_passing) } else { Ok(None) }
     }
 
     #[inline(never)]
-    fn take_or_open(&mut self) -> io::Result<Option<(SharedLeaf<N>, &Cursor<N>)>> {
+    fn take_or_open(
+        &mut self,
+        before_passing: impl FnOnce(&Cursor<N>, Source) -> io::Result<()>,
+    ) -> io::Result<Option<(SharedLeaf<N>, &Cursor<N>)>> {
         while let Some(mut leaf) = self.lowest().unread().copied() {
             let (input, last) = (self.winner, prefix_of(&leaf.last));
             let source = self.runs[input].source();
             if (0..self.runs.len()).all(|other| other == input || last < self.prefixes[other]) {
                 leaf.pointer.offset +=
                     self.runs[..input].iter().map(|run| run.parts_bytes()).sum::<u64>();
+                before_passing(&self.cursors[input], source)?;
                 self.cursors[input].pass_leaf(source)?;
                 return Ok(Some((leaf, self.replay(input))));
             }

@@ -4,12 +4,14 @@ use std::hint::select_unpredictable;
 use std::io;
 use std::sync::Arc;
 
+use meridian_engine::debit_of;
+
 use super::inputs::Inputs;
 use super::{Output, PostingsWriter, RunWriter, Totals, finish_part};
 use crate::codec::{sign, unsign};
 use crate::failure::ensure;
 use crate::memory::{Order, sort};
-use crate::runs::file::FileWriter;
+use crate::runs::file::{FileWriter, Source};
 use crate::runs::rows::{DecisionRow, PostingRow};
 use crate::runs::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, TALLIES};
 use crate::runs::table::Cursor;
@@ -70,8 +72,8 @@ fn merge_decisions(mut inputs: Inputs<9>, run: &mut RunWriter) -> io::Result<()>
     let mut scratch = vec![];
     run.table(DECISIONS, |table, RunWriter { out, .. }| {
         loop {
-            while let Some((leaf, _)) = inputs.take_leaf()? {
-                table.link(out, &leaf)?;
+            while let Some((leaf, _)) = inputs.take_leaf(|_, _| Ok(()))? {
+                table.link(out, &leaf, 0)?;
             }
             let Some((row, tail)) = inputs.lowest().row().map(|it| (DecisionRow(it.0), it.1))
             else {
@@ -127,9 +129,21 @@ fn merge_wallet(
     totals.push(out, slot, sum)?;
     while inputs.lowest().numbers().is_some_and(|it| it[0] == slot) {
         // Such a leaf has only this wallet's rows, so the lowest row is still its own after one is opened.
-        if let Some((leaf, cursor)) = inputs.take_leaf()? {
-            let before = PostingRow::remaining(Some(&leaf.first), slot);
-            table.link(out, &leaf.rebased(sum.wrapping_sub(before) as u64))?;
+        let mut counted = 0;
+        let count = |cursor: &Cursor<7>, source: Source| {
+            if cursor.unread().is_some_and(|it| it.debits.is_none()) {
+                counted = cursor.read_debits_of_leaf(source)?;
+            }
+            Ok(())
+        };
+        if let Some((leaf, cursor)) = inputs.take_leaf(count)? {
+            let [before, last] =
+                [leaf.first, leaf.last].map(|it| PostingRow::remaining(Some(&it), slot));
+            // A run from before format 29 does not tell them.
+            let debits = leaf
+                .debits
+                .map_or(counted + debit_of(last.wrapping_sub(remaining(cursor))), |it| it.own);
+            table.link(out, &leaf.rebased(sum.wrapping_sub(before) as u64), debits)?;
             sum = sum.wrapping_sub(before.wrapping_sub(remaining(cursor)));
         } else if let Some(row) = inputs.lowest().numbers().copied().map(PostingRow) {
             let change = remaining(inputs.lowest()).wrapping_sub(remaining(inputs.advance()?));

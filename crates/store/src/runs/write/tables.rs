@@ -7,7 +7,7 @@ use crate::runs::block::Columns;
 use crate::runs::draft::Draft;
 use crate::runs::file::FileWriter;
 use crate::runs::parts::IN_PARTS;
-use crate::runs::table::{BLOCK_BYTES_MAX, Pointer, Root, SharedLeaf};
+use crate::runs::table::{BLOCK_BYTES_MAX, LeafDebits, Pointer, Root, SharedLeaf};
 
 /// The files of a run that is being written.
 pub struct Output {
@@ -33,6 +33,8 @@ pub struct TableWriter<const N: usize, const OPTIONAL: Columns = 0> {
     time_column: Option<usize>,
     /// [`Digests::sum`] before the open leaf.
     pub digest_before: u64,
+    /// The same of [`Digests::debits`], in a table that has [`LeafDebits`].
+    pub debits_before: Option<u128>,
 }
 
 impl<const N: usize, const OPTIONAL: Columns> TableWriter<N, OPTIONAL> {
@@ -43,6 +45,7 @@ impl<const N: usize, const OPTIONAL: Columns> TableWriter<N, OPTIONAL> {
             packed: Vec::new(),
             time_column,
             digest_before: 0,
+            debits_before: None,
         }
     }
 
@@ -52,12 +55,20 @@ impl<const N: usize, const OPTIONAL: Columns> TableWriter<N, OPTIONAL> {
         if self.leaf.push(numbers, tail) { self.close_leaf(out) } else { Ok(()) }
     }
 
-    /// The same for all the rows of a leaf that stays where it is. It adds their digest.
-    pub fn link(&mut self, out: &mut Output, leaf: &SharedLeaf<N>) -> io::Result<()> {
+    /// The same for all the rows of a leaf that stays where it is. It adds their digest and `debits`.
+    pub fn link(&mut self, out: &mut Output, leaf: &SharedLeaf<N>, debits: u128) -> io::Result<()> {
         self.close_leaf(out)?;
-        out.digests.add_shared(leaf.digest);
+        out.digests.add_shared(leaf.digest, debits);
         self.digest_before = out.digests.sum();
-        self.add_child(&mut out.file, 0, leaf.last, &leaf.tail()?)
+        self.add_leaf(out, leaf.last, leaf.tail()?)
+    }
+
+    fn add_leaf(&mut self, out: &mut Output, last: [u64; N], mut tail: Vec<u8>) -> io::Result<()> {
+        if let Some(passed) = &mut self.debits_before {
+            let before = std::mem::replace(passed, out.digests.debits);
+            LeafDebits { before, own: out.digests.debits - before }.put(&mut tail);
+        }
+        self.add_child(&mut out.file, 0, last, &tail)
     }
 
     fn close_leaf(&mut self, out: &mut Output) -> io::Result<()> {
@@ -65,13 +76,14 @@ impl<const N: usize, const OPTIONAL: Columns> TableWriter<N, OPTIONAL> {
         let sum = out.digests.sum();
         let digest = sum.wrapping_sub(std::mem::replace(&mut self.digest_before, sum));
         let is_by_time = self.time_column.is_some_and(|it| first[..it] == last[..it]);
-        let Some((start, part)) = out.part.as_mut().filter(|_| is_by_time) else {
-            return self.close(&mut out.file, 0);
-        };
         self.leaf.pack(&mut self.packed);
+        let Some((start, part)) = out.part.as_mut().filter(|_| is_by_time) else {
+            let pointer = write_block(&mut out.file, &self.packed)?;
+            return self.add_leaf(out, last, borsh::to_vec(&pointer)?);
+        };
         let mut pointer = write_block(part, &self.packed)?;
         pointer.offset += IN_PARTS + *start;
-        self.add_child(&mut out.file, 0, last, &SharedLeaf { pointer, digest, first, last }.tail()?)
+        self.add_leaf(out, last, SharedLeaf { pointer, digest, first, last, debits: None }.tail()?)
     }
 
     fn close(&mut self, file: &mut FileWriter, level: usize) -> io::Result<()> {
