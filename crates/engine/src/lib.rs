@@ -42,7 +42,7 @@ pub use meridian_protocol::timing::{
 };
 #[cfg(feature = "sabotage")]
 use meridian_protocol::wire;
-pub use meridian_protocol::{Counters, FairQueue, RetryHint};
+pub use meridian_protocol::{Budget, Counters, FairQueue, RetryHint};
 
 pub use engine::Engine;
 pub use restore::RestoredGroup;

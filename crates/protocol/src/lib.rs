@@ -2,6 +2,7 @@
 //! the limits of time and size, and the [`Turn`] that is under way.
 
 pub mod batching;
+mod budget;
 mod counters;
 mod fair_queue;
 pub mod ports;
@@ -13,6 +14,7 @@ mod turn;
 pub mod wide_draws;
 pub mod wire;
 
+pub use budget::Budget;
 pub use counters::Counters;
 pub use fair_queue::FairQueue;
 pub use retry_hint::RetryHint;

@@ -6,6 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::batching::Batching;
+use crate::budget::Budget;
 use crate::counters::Counters;
 use crate::ports::{
     Config, Effect, Load, LogBatch, LogWrite, Note, Reading, RollbackEvidence, Safeguard,
@@ -45,6 +46,7 @@ pub struct Turn {
     pub is_forked: bool,
     pub rng: SmallRng,
     pub batching: Batching,
+    pub budget: Budget,
     pub wide_draws: WideDraws,
     /// A limit of their own, so that readers keep out no capture.
     pub wide_lookups: WideDraws,
@@ -76,6 +78,7 @@ impl Turn {
             tick_at: Monotonic::ZERO,
             is_forked: false,
             batching: Batching::of(&config.topology),
+            budget: Budget::new(config.limits.turn_budget),
             wide_draws: WideDraws::default(),
             wide_lookups: WideDraws::default(),
             load: Load::default(),
@@ -100,6 +103,9 @@ impl Turn {
             self.last_time = Some((reading.counter, time.earliest));
         }
         self.load = reading.load;
+        let is_bounded = self.keeps(Safeguard::Budget);
+        self.budget =
+            Budget::new(if is_bounded { self.config.limits.turn_budget } else { usize::MAX });
         self.counters.turns += 1;
         passed
     }

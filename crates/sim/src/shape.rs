@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use meridian_clock::planted::Mistake;
 use meridian_cluster::{ClusterFile, LOOPBACK, Node, Settings};
-use meridian_engine::{Limits, Load};
+use meridian_engine::{Budget, Limits, Load};
 use meridian_model::{CommitWait, Quorums};
 use meridian_time::Span;
 
@@ -208,6 +208,8 @@ impl Shape {
                 requests: dice.pick(&[8, usual, usual, usual]),
                 unsaved_bytes,
                 retained_bytes: unsaved_bytes * dice.pick(&[1, 2, 8]),
+                // It follows from another draw, so that a seed keeps its faults and its requests.
+                turn_budget: if nodes % 2 == 0 { 4 * Budget::SEEK } else { Budget::USUAL },
                 ..Limits::default()
             },
             // It follows from other draws, so that a seed keeps its faults and its requests.

@@ -165,7 +165,8 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn rule(&self, claim_request: ClaimRequest) -> EscrowVerdict {
         let at = self.leadership.stamp_above_floor(claim_request.stamp);
-        self.leadership.escrow.rule(&self.ledger.book, claim_request, at, || self.horizon())
+        let history = (&self.ledger.book, &self.lane.turn.budget);
+        self.leadership.escrow.rule(history, claim_request, at, || self.horizon())
     }
 
     pub(super) fn horizon(&self) -> Horizon {

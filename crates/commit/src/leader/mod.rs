@@ -57,7 +57,6 @@ pub use prefetching::FEW_ROWS;
 use reads::Reads;
 use repair::Repair;
 use repair::agreement::AgreementStep;
-pub use repair::listing::LISTING_PER_TICK;
 pub use repair::restart_check::Restart;
 use reservations::Reservations;
 use stopped::Idleness;

@@ -2,7 +2,6 @@
 //! digests. What it finds is acted on in [`quarantine`](super::quarantine), except for a breach.
 //! That stops the group until an operator resumes it, and so does a disagreement with another group.
 
-use meridian_commit::leader::LISTING_PER_TICK;
 use meridian_protocol::ports::{Book, Disk, Reconciling};
 use meridian_protocol::timing;
 use meridian_time::{Monotonic, Span};
@@ -52,10 +51,9 @@ impl<D: Disk> Groups<D> {
 
     /// For other groups that are reconciling. The first leaders finish first.
     pub(super) fn send_lists(&mut self, lane: &mut Lane) {
-        let mut budget = LISTING_PER_TICK;
         self.each(|group| {
             if let Some(mut leader) = group.leader(lane) {
-                leader.send_lists(&mut budget);
+                leader.send_lists();
             }
             false
         });

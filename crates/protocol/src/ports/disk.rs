@@ -15,7 +15,8 @@ use meridian_model::{
 use meridian_time::{Span, Timestamp};
 pub use raft::eraftpb::Entry;
 
-use super::{Amendments, DebitPage, Incarnations, TallyKey, TallyRange};
+use super::{Amendments, Debited, DebitsRead, Incarnations, TallyKey, TallyRange};
+use crate::Budget;
 
 /// A wallet's number within its group: 0, 1, 2... in the order of opening. All replicas agree on
 /// it, so log records name slots and only leaders pay for looking a wallet up.
@@ -288,19 +289,8 @@ pub trait Book {
         let lines = self.statement(slot, after, Timestamp::MAX, limit)?;
         Ok(lines.iter().map(|line| line.position).collect())
     }
-    /// The debits among the first `limit` postings above `after` and at or below `until`.
-    fn debits(
-        &self,
-        slot: Slot,
-        (after, until): (Timestamp, Timestamp),
-        limit: usize,
-    ) -> Result<DebitPage, Unreadable> {
-        let lines = self.statement(slot, Position::end_of(after), until, limit)?;
-        Ok(DebitPage::of(
-            lines.iter().map(|it| (it.position.timestamp, it.change)).collect(),
-            limit,
-        ))
-    }
+    /// Its work does not grow with the postings in the period, and is taken from `budget`.
+    fn debited(&self, read: DebitsRead, budget: &Budget) -> Debited;
     /// The last `limit` postings strictly `between` two positions and at or below `until`, newest first.
     fn statement_before(
         &self,

@@ -172,6 +172,8 @@ pub struct Limits {
     pub retained_bytes_in_step: u64,
     /// The wallets that the whole node has memory for. Leaders open no more than any replica has.
     pub wallets: u64,
+    /// The [`Budget`](crate::Budget) of each turn.
+    pub turn_budget: usize,
     /// A member that is silent for longer is dropped, and so is one that is due for a stand-in.
     pub drop_after: Span,
     /// A wanted node that is silent for longer gets a stand-in. `None` is never.
@@ -209,6 +211,7 @@ impl Default for Limits {
             retained_bytes: 1 << 30,
             retained_bytes_in_step: 256 << 20,
             wallets: u64::MAX,
+            turn_budget: crate::Budget::USUAL,
             drop_after: Span::from_secs(20),
             heal_after: Some(Span::from_secs(300)),
             trusts_disks: false,
@@ -402,6 +405,8 @@ pub enum Safeguard {
     /// Without it two clocks and a lease are enough for a strong read, and a stamp to deny a wallet.
     ReadRound,
     Lease,
+    /// Without it a turn sums debits for every request that it has.
+    Budget,
     Rejoin,
     /// Without it a start voids nothing.
     CrashVectors,

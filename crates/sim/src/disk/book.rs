@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use meridian_engine::{
-    Account, Amendments, Book, Damage, Decision, JournalPage, PackedDecision, Paged, PagingIn,
-    Posted, Read, Slot, TallyIndex, TallyKey, TallyRange, Unreadable, posting_digest, tally_digest,
+    Account, Amendments, Book, Budget, Damage, Debited, DebitsRead, Decision, JournalPage,
+    PackedDecision, Paged, PagingIn, Posted, Read, Slot, TallyIndex, TallyKey, TallyRange,
+    Unreadable, posting_digest, tally_digest,
 };
 use meridian_model::packing::Unpacker;
 use meridian_model::{Identity, Position, StatementLine, Terms, Total, WalletId, scatter};
@@ -213,6 +214,14 @@ impl MemoryBook {
         self.read(Damage::Book)
     }
 
+    pub(super) fn sum_of_debits(&self, read: DebitsRead) -> Result<i128, Unreadable> {
+        self.read_history()?;
+        let contents = self.contents();
+        let postings = contents.postings[read.slot as usize].range(..=Position::end_of(read.until));
+        let within = postings.rev().take_while(|it| it.0.timestamp > read.after);
+        Ok(within.map(|(_, &change)| -i128::from(change.min(0))).sum())
+    }
+
     /// What a copy has to bring.
     pub fn bytes(&self) -> u64 {
         let contents = self.contents();
@@ -365,6 +374,16 @@ impl Book for MemoryBook {
             StatementLine { position, change, balance_after: balance }
         });
         Ok(lines.filter(|line| line.position > after).take(limit).collect())
+    }
+
+    fn debited(&self, read: DebitsRead, budget: &Budget) -> Debited {
+        budget.spend(Budget::SEEK);
+        if !read.is_paged_in
+            && let Some(paging) = self.page_in(Read::Balances(&[], read.after))
+        {
+            return Debited::Later(paging);
+        }
+        self.sum_of_debits(read).map_or(Debited::Unreadable, Debited::Sum)
     }
 
     fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp) {

@@ -10,6 +10,7 @@ mod book;
 mod node;
 mod paired;
 mod real;
+mod work;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub use book::{Contents, MemoryBook, position_of};
 pub use node::{Image, NodeDisk, Offer};
 pub use paired::NodeBook;
 pub use real::{RealStore, Setup, StoreSafeguard};
+pub use work::TurnWork;
 
 #[derive(Clone, Default)]
 struct GroupLog {

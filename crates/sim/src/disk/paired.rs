@@ -6,14 +6,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use meridian_engine::{
-    Account, Amendments, Book, CopyProgress, Damage, Decision, Disk, Entry, JournalPage,
-    PackedDecision, PagingIn, Posted, Read, Slot, TallyKey, TallyRange, Unreadable,
+    Account, Amendments, Book, Budget, CopyProgress, Damage, Debited, DebitsRead, Decision, Disk,
+    Entry, JournalPage, PackedDecision, PagingIn, Posted, Read, Slot, TallyKey, TallyRange,
+    Unreadable,
 };
 use meridian_model::{GroupId, Identity, NodeId, Position, StatementLine, Terms, Total, WalletId};
 use meridian_time::Timestamp;
 
 use super::real::RealStore;
-use super::{MemoryBook, NodeDisk};
+use super::{MemoryBook, NodeDisk, TurnWork};
+
+/// What each read of a file counts as. No seek takes as many as eight.
+const BLOCK_COST: usize = Budget::SEEK / 8;
 
 pub struct NodeBook {
     pub(super) model: MemoryBook,
@@ -179,18 +183,31 @@ impl Book for NodeBook {
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable> {
         self.read("the statement", |it| it.statement(slot, after, until, limit))
+            .inspect(|it| TurnWork::count_rows(it.len()))
+    }
+
+    fn debited(&self, read: DebitsRead, budget: &Budget) -> Debited {
+        let Some(RealBook { book, group, store }) = self.real() else {
+            TurnWork::count_sum(Budget::SEEK);
+            return self.model.debited(read, budget);
+        };
+        let (reads, due) = (store.reads(), self.model.sum_of_debits(read));
+        let found = book.debited(read, budget);
+        TurnWork::count_sum(BLOCK_COST * (store.reads() - reads));
+        match found {
+            Debited::Sum(sum) if Ok(sum) != due => {
+                store.complain(format!("group {group} has the debits {sum}, and not {due:?}"))
+            }
+            Debited::Unreadable if self.damage().is_none() => {
+                store.complain(format!("group {group} cannot sum its debits"))
+            }
+            Debited::Later(_) => store.count("store: sums of debits paged in"),
+            Debited::Sum(_) | Debited::Unreadable => {}
+        }
+        found
     }
 
     /// The store may pass over the wallet's own, and so get further than the model.
-    fn debits(
-        &self,
-        slot: Slot,
-        period: (Timestamp, Timestamp),
-        limit: usize,
-    ) -> Result<meridian_engine::DebitPage, Unreadable> {
-        self.read("the debits", |it| it.debits(slot, period, limit))
-    }
-
     fn positions(
         &self,
         slot: Slot,
@@ -198,10 +215,14 @@ impl Book for NodeBook {
         limit: usize,
     ) -> Result<Vec<Position>, Unreadable> {
         let Some(RealBook { book, group, store }) = self.real() else {
-            return self.model.positions(slot, after, limit);
+            return self
+                .model
+                .positions(slot, after, limit)
+                .inspect(|it| TurnWork::count_rows(it.len()));
         };
         let (found, wallet) =
             (book.positions(slot, after, limit)?, self.model.account(slot).wallet);
+        TurnWork::count_rows(found.len());
         let mut due = self.model.positions(slot, after, usize::MAX)?;
         due.retain(|it| found.get(limit - 1).is_none_or(|last| it <= last));
         due.retain(|it| it.identity.owner != wallet || found.contains(it));
@@ -221,6 +242,7 @@ impl Book for NodeBook {
         self.read("a statement, newest first", |it| {
             it.statement_before(slot, between, until, limit)
         })
+        .inspect(|it| TurnWork::count_rows(it.len()))
     }
 
     fn add_to_tally(&mut self, key: TallyKey, amount: i64, timestamp: Timestamp) {
@@ -237,6 +259,7 @@ impl Book for NodeBook {
         limit: usize,
     ) -> Result<Vec<(TallyKey, i64)>, Unreadable> {
         self.read("the tallies", |it| it.tallies(range, limit))
+            .inspect(|it| TurnWork::count_rows(it.len()))
     }
 
     fn tally_sum(&self, range: &TallyRange) -> Result<i64, Unreadable> {
@@ -284,6 +307,7 @@ impl Book for NodeBook {
         limit: usize,
     ) -> Result<JournalPage, Unreadable> {
         self.read("the journal", |it| it.journal(after, until, limit))
+            .inspect(|it| TurnWork::count_rows(it.decisions.len()))
     }
 
     fn checkpoint(&mut self, state: Arc<[u8]>) {

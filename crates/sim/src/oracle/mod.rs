@@ -55,6 +55,8 @@ pub enum Check {
     WriteOff,
     /// The real store gave another answer than its model, or came back from a crash as it may not.
     Store,
+    /// A turn read more history than its budget allows.
+    Budget,
     /// The calm did not finish everything.
     Progress,
     /// The engine's own assertion, or the disk's contract.

@@ -18,10 +18,11 @@ use super::sickness::Ailment;
 use super::twin::Twin;
 use super::watch::Tails;
 use super::{Cut, Event, Fault, Loss, World};
-use crate::Safeguard;
 use crate::dice::{micros, millis};
+use crate::disk::TurnWork;
 use crate::disk::{Image, MemoryDisk, NodeBook, NodeDisk};
 use crate::oracle::rivals::RivalsOnDisk;
+use crate::{Check, Safeguard};
 
 pub struct Backup {
     pub disk: Image,
@@ -277,7 +278,9 @@ impl World {
         let (lane, mut effects) = (self.lane(me), Vec::new());
         let had_input = !lane.inbox.is_empty();
         (0..4).for_each(|_| _ = lane.engine.read_in_bulk());
+        TurnWork::take();
         let wait = lane.engine.turn(reading, lane.inbox.drain(..), &mut effects);
+        let work = TurnWork::take();
         if let Some(Effect::Replies(all)) = effects.pop_if(|it| matches!(it, Effect::Replies(_))) {
             effects.extend(all.into_each().map(|(ticket, reply)| Effect::Reply { ticket, reply }));
         }
@@ -290,6 +293,9 @@ impl World {
         let least = micros(1) * (1 << lane.idle_turns.min(11));
         self.wake_lane(me, self.now + wait.max(least));
         self.turns += 1;
+        if let Err(what) = work.check(self.shape.limits.turn_budget) {
+            self.object(Check::Budget, format!("node {}: {what}", me.node));
+        }
         let proved = self.lane(me).engine.proved_past();
         self.keep_proved_past(me.node, proved);
         self.narrate_roles(me);

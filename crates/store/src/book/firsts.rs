@@ -9,7 +9,7 @@ use meridian_model::{LEGS_MAX, Position};
 use meridian_time::Timestamp;
 
 use crate::codec;
-use crate::memory::Visitor;
+use crate::memory::{Stretch, Visitor};
 
 /// The lowest `limit` rows offered in a range of positions, or the highest. The range shrinks once that many
 /// are held, which lets a source skip most of what it has. A large row counts as several.
@@ -128,7 +128,7 @@ impl Visitor for Firsts<i64> {
         self.before.is_some()
     }
 
-    fn opens(&mut self, oldest: Timestamp, newest: Timestamp, _: i64) -> bool {
+    fn opens(&mut self, Stretch { oldest, newest, .. }: Stretch) -> bool {
         self.overlaps(oldest, newest)
     }
 

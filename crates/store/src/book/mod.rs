@@ -9,6 +9,7 @@
 mod archive_scrub;
 mod archiving;
 mod audits;
+mod debits;
 mod filters;
 mod firsts;
 mod labels;
@@ -27,8 +28,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use meridian_engine::{
-    Account, Amendments, Damage, DebitPage, Decision, JournalPage, PackedDecision, PagingIn,
-    Posted, Read, Slot, TallyIndex, TallyKey, TallyRange, Unreadable,
+    Account, Amendments, Budget, Damage, Debited, DebitsRead, Decision, JournalPage,
+    PackedDecision, PagingIn, Posted, Read, Slot, TallyIndex, TallyKey, TallyRange, Unreadable,
 };
 use meridian_model::{
     Identity, NodeId, OPEN_WALLETS_MAX, Position, StatementLine, Terms, Total, WalletId,
@@ -37,7 +38,7 @@ use meridian_time::Timestamp;
 
 use crate::cache::Patience::Wait;
 use crate::codec::{self, Opening};
-use crate::memory::{FETCHED_AT_ONCE, Guide, Memtable, TallySums, Visitor, Wallets};
+use crate::memory::{FETCHED_AT_ONCE, Guide, Memtable, Stretch, TallySums, Visitor, Wallets};
 use crate::runs::Bookmarks;
 pub use archive_scrub::ArchiveHealth;
 pub(crate) use firsts::{Bounds, Encoded, Firsts};
@@ -83,7 +84,7 @@ struct SumAbove {
 
 impl Visitor for SumAbove {
     #[inline]
-    fn opens(&mut self, oldest: Timestamp, newest: Timestamp, sum: i64) -> bool {
+    fn opens(&mut self, Stretch { oldest, newest, sum, .. }: Stretch) -> bool {
         if oldest > self.position.timestamp {
             self.sum = self.sum.wrapping_add(sum);
             return false;
@@ -314,23 +315,8 @@ impl meridian_engine::Book for Book {
         Ok(firsts.into_rows().map(|(position, _)| position).collect())
     }
 
-    fn debits(
-        &self,
-        slot: Slot,
-        period @ (after, until): (Timestamp, Timestamp),
-        limit: usize,
-    ) -> Result<DebitPage, Unreadable> {
-        let mut firsts = Firsts::new(Position::end_of(after), until, limit);
-        let (archive, wallet) =
-            (&self.past.borrow().edition.archive.clone(), self.wallets.get(slot).id);
-        let saved = self.shelf.check(archive.changes(slot, period, limit))?;
-        if saved.is_none() {
-            self.shelf.check(archive.statement(slot, wallet, &mut firsts))?;
-        }
-        self.visit_memtables(slot, after, &mut firsts);
-        let mut postings = saved.unwrap_or_default();
-        postings.extend(firsts.into_rows().map(|(position, change)| (position.timestamp, change)));
-        Ok(DebitPage::of(postings, limit))
+    fn debited(&self, read: DebitsRead, budget: &Budget) -> Debited {
+        self.sum_debits(read, budget)
     }
 
     fn statement_before(

@@ -1,8 +1,8 @@
 //! Keeping a lane from waiting for the disk. A read of history that is not in the page cache is
 //! first made by another thread, which throws the answer away. The lane then finds it cached.
 //!
-//! So nothing here can change an answer: at worst the lane waits after all. Decisions and the sums of
-//! audits are the exceptions, whose answers are kept (`searches.rs`, `audits.rs`).
+//! So nothing here can change an answer: at worst the lane waits after all. Decisions, the sums of audits and long
+//! sums of debits are the exceptions, whose answers are kept (`searches.rs`, `audits.rs`, `runs/debits.rs`).
 //!
 //! A read that turns out to need the object store is made again by a thread that may wait for that
 //! (`archiving.rs`). A lane never does: its own read fails instead, and is asked for again.
@@ -23,7 +23,7 @@ use super::labels::LabelRead;
 use super::{Book, Encoded, Firsts, Past};
 use crate::bucket::is_unavailable;
 use crate::cache::Patience::{self, CacheOnly, ReadAhead, Wait};
-use crate::runs::{Bookmarks, RunArchive};
+use crate::runs::{Bookmarks, DebitReader, RunArchive};
 
 /// A read of so many wallets is an audit's, which will want the blocks that follow too.
 const DENSE_SLOTS: usize = 64;
@@ -33,6 +33,7 @@ const DENSE_SLOTS: usize = 64;
 pub enum Missing {
     Balances(Vec<Slot>, Timestamp),
     Sums(WantedSums),
+    Debits(Slot, (Timestamp, Timestamp)),
     Statement(Slot, WalletId, Firsts<i64>),
     /// With the most rows that are wanted of them all.
     Statements(Vec<(Slot, WalletId, Firsts<i64>)>, usize),
@@ -104,6 +105,9 @@ impl Missing {
                 slots.into_iter().take_while(|_| is_awaited()).try_for_each(read)
             }
             Self::Sums(wanted) => wanted.read(runs),
+            Self::Debits(slot, period) => {
+                DebitReader::in_background(slot).sum(runs, period).map(drop)
+            }
             Self::Statement(slot, wallet, firsts) => {
                 read_statement(runs, (slot, wallet, firsts), marks).map(drop)
             }

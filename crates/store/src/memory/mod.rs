@@ -18,7 +18,7 @@ pub use arena::Words;
 pub use decisions::{DecisionIndex, Decisions, IdentityHasher, Unsaved};
 pub use postings::{Posting, Postings};
 pub use sorting::{Order, sort};
-pub use summaries::{Summaries, Visitor};
+pub use summaries::{Stretch, Summaries, Visitor};
 pub use tallies::{Tallies, TallyGuide};
 pub use tally_sums::TallySums;
 pub use wallets::Wallets;

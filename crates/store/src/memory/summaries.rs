@@ -9,7 +9,7 @@
 //! of its amounts once the reads below it have done as much work as sorting would.
 
 use bytemuck::{Pod, Zeroable, bytes_of};
-use meridian_engine::Slot;
+use meridian_engine::{Slot, debit_of};
 use meridian_model::Position;
 use meridian_time::Timestamp;
 
@@ -36,7 +36,8 @@ struct Summary {
     oldest: i64,
     newest: i64,
     sum: i64,
-    /// The XOR of those three and `sorted`.
+    debits: u128,
+    /// The XOR of those four and `sorted`.
     parity: i64,
     /// How many blocks below it reads have summed.
     work: u32,
@@ -45,14 +46,17 @@ struct Summary {
 }
 
 impl Summary {
-    const EMPTY: Self = Self::new(i64::MAX, i64::MIN, 0);
+    const EMPTY: Self = Self::new(i64::MAX, i64::MIN, 0, 0);
 
-    const fn new(oldest: i64, newest: i64, sum: i64) -> Self {
-        Self { oldest, newest, sum, parity: oldest ^ newest ^ sum, work: 0, sorted: None }
+    const fn new(oldest: i64, newest: i64, sum: i64, debits: u128) -> Self {
+        let parity = oldest ^ newest ^ sum ^ (debits ^ debits >> 64) as i64;
+        Self { oldest, newest, sum, debits, parity, work: 0, sorted: None }
     }
 
     fn flipped_bits(self) -> i64 {
-        self.oldest ^ self.newest ^ self.sum ^ self.sorted_word() ^ self.parity
+        Self::new(self.oldest, self.newest, self.sum, self.debits).parity
+            ^ self.sorted_word()
+            ^ self.parity
     }
 
     fn sorted_word(self) -> i64 {
@@ -62,7 +66,9 @@ impl Summary {
     /// It fails its parity if either part does.
     fn join(self, other: Self) -> Self {
         let (oldest, newest) = (self.oldest.min(other.oldest), self.newest.max(other.newest));
-        let both = Self::new(oldest, newest, self.sum.wrapping_add(other.sum));
+        let (sum, debits) =
+            (self.sum.wrapping_add(other.sum), self.debits.wrapping_add(other.debits));
+        let both = Self::new(oldest, newest, sum, debits);
         Self { parity: both.parity ^ (self.flipped_bits() | other.flipped_bits()), ..both }
     }
 }
@@ -142,9 +148,18 @@ struct Hot {
     sorted: Vec<Sorted>,
 }
 
+/// Some of a wallet's postings, which lie between two timestamps.
+#[derive(Clone, Copy)]
+pub struct Stretch {
+    pub oldest: Timestamp,
+    pub newest: Timestamp,
+    pub sum: i64,
+    pub debits: u128,
+}
+
 pub trait Visitor {
-    /// Whether to be shown the postings that lie between these timestamps and sum to `sum`.
-    fn opens(&mut self, oldest: Timestamp, newest: Timestamp, sum: i64) -> bool;
+    /// Whether to be shown its postings.
+    fn opens(&mut self, stretch: Stretch) -> bool;
     /// Whether it makes do with the sum of some opened postings above a timestamp of its choice.
     fn takes_sum(&mut self, _sum_above: impl FnOnce(Timestamp) -> i64) -> bool {
         false
@@ -208,6 +223,11 @@ fn fetch_blocks(postings: &Postings, ends: &[Link]) {
 }
 
 impl Summaries {
+    /// How many it has taken in.
+    pub fn postings(&self) -> usize {
+        self.blocks * BLOCK
+    }
+
     fn take_in(&mut self, postings: &Postings, blocks: usize) {
         for ends in postings.block_ends[self.blocks..][..blocks].chunks(CHAINS_AT_ONCE) {
             if ends.len() > 1 {
@@ -226,7 +246,7 @@ impl Summaries {
             // The rest of the block is in an older memtable.
             let Some(posting) = postings.follow(slot, link, below) else { return };
             let Posting { timestamp, change, previous, .. } = *posting;
-            summary = summary.join(Summary::new(timestamp, timestamp, change));
+            summary = summary.join(Summary::new(timestamp, timestamp, change, debit_of(change)));
             (amounts.timestamps[at], amounts.changes[at]) = (timestamp, change);
             (below, link) = (link, previous);
         }
@@ -306,9 +326,11 @@ impl Hot {
         at: usize,
         visitor: &mut impl Visitor,
     ) -> u32 {
-        let summary @ Summary { oldest, newest, sum, work, sorted, .. } = self.levels[level][at];
+        let summary @ Summary { oldest, newest, sum, debits, work, sorted, .. } =
+            self.levels[level][at];
+        let [oldest, newest] = [oldest, newest].map(Timestamp::from_nanos);
         if !postings.flips.passes(summary.flipped_bits() == 0)
-            || !visitor.opens(Timestamp::from_nanos(oldest), Timestamp::from_nanos(newest), sum)
+            || !visitor.opens(Stretch { oldest, newest, sum, debits })
         {
             return 0;
         } else if level == 0 {
@@ -360,7 +382,7 @@ impl Hot {
 fn the_first_read_of_a_large_memtable_summarises_only_part_of_it_and_is_right() {
     struct Sum(i64);
     impl Visitor for Sum {
-        fn opens(&mut self, _: Timestamp, _: Timestamp, sum: i64) -> bool {
+        fn opens(&mut self, Stretch { sum, .. }: Stretch) -> bool {
             self.0 += sum;
             false
         }
@@ -392,7 +414,7 @@ fn a_flipped_bit_in_a_hot_wallets_summaries_is_met_at_the_next_read() {
     const AT: Timestamp = Timestamp::from_nanos(1);
     struct Above(i64);
     impl Visitor for Above {
-        fn opens(&mut self, _: Timestamp, _: Timestamp, _: i64) -> bool {
+        fn opens(&mut self, _: Stretch) -> bool {
             true
         }
         fn takes_sum(&mut self, sum_above: impl FnOnce(Timestamp) -> i64) -> bool {
@@ -421,6 +443,7 @@ fn a_flipped_bit_in_a_hot_wallets_summaries_is_met_at_the_next_read() {
         assert_eq!(read(&mut summaries), None);
     };
     flip_after(1, |hot, _| hot.levels[1][0].sum ^= 4);
+    flip_after(1, |hot, _| hot.levels[1][0].debits ^= 1 << 70);
     flip_after(1, |hot, _| hot.blocks[3].amounts ^= 1 << 20);
     flip_after(1, |hot, _| hot.first[0] ^= 1 << 20);
     flip_after(1, |_, amounts| amounts.changes[1] ^= 4);

@@ -52,6 +52,7 @@ use crate::book::{Encoded, Firsts};
 use crate::budget::Booking;
 use crate::cache::Patience;
 use crate::memory::{IdentityHasher, Memtable, Wallets};
+pub use debits::DebitReader;
 pub use departure::{Departure, Unfinished};
 use file::RunFile;
 pub use file::{RunFolder, run_files};
@@ -284,22 +285,6 @@ impl RunArchive {
         }
         self.statement_in_stubs(slot, wallet, firsts)?;
         statement_in(self.local_runs(), slot, wallet, firsts)
-    }
-
-    /// [`Run::changes`] of each run, or `None` if the period reaches archived ones.
-    pub fn changes(
-        &self,
-        slot: Slot,
-        period @ (after, _): (Timestamp, Timestamp),
-        limit: usize,
-    ) -> io::Result<Option<Vec<(Timestamp, i64)>>> {
-        let (reaches, mut found) = (|run: &&Arc<Run>| run.summary.newest > after, vec![]);
-        if self.runs[..self.first_local()].iter().any(|run| reaches(&run)) {
-            return Ok(None);
-        }
-        let mut runs = self.local_runs().iter().filter(reaches);
-        runs.try_for_each(|run| run.changes(slot, period, limit, &mut found))?;
-        Ok(Some(found))
     }
 
     pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {

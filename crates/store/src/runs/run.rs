@@ -313,44 +313,6 @@ impl Run {
         Ok(())
     }
 
-    /// Adds the timestamps and changes of the first `limit` postings in the period. It names none, so it reads
-    /// no decision, and at first only the block that a balance at `after` does.
-    pub fn changes(
-        &self,
-        slot: Slot,
-        (after, until): (Timestamp, Timestamp),
-        limit: usize,
-        found: &mut Vec<(Timestamp, i64)>,
-    ) -> io::Result<()> {
-        const FEW_POSTINGS: usize = 256;
-        let (mut postings, first) = (self.cursor(POSTINGS), found.len());
-        let key = PostingRow::new(
-            slot,
-            Position::end_of(after + meridian_time::Span::NANOSECOND),
-            false,
-            i64::MIN,
-        )
-        .0;
-        postings.seek(self.rows(Patience::Wait), &key)?;
-        while let Some(row) = postings.numbers().copied().map(PostingRow)
-            && row.slot() == u64::from(slot)
-            && row.position().timestamp <= until
-            && found.len() - first < limit
-        {
-            // Most wallets have a few postings, and their neighbours' are not wanted.
-            let is_long = found.len() - first > FEW_POSTINGS;
-            postings.advance(self.rows(if is_long {
-                Patience::ReadAhead
-            } else {
-                Patience::Wait
-            }))?;
-            let [sum, rest] =
-                [Some(&row.0), postings.numbers()].map(|it| PostingRow::remaining(it, row.slot()));
-            found.push((row.position().timestamp, sum.wrapping_sub(rest)));
-        }
-        Ok(())
-    }
-
     pub fn decision(
         &self,
         hash: u64,

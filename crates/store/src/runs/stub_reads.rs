@@ -21,8 +21,8 @@ pub const ANSWERS_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct AnswerKey {
-    /// It stands for all before it too.
-    last_stub: u128,
+    /// The last stub, which stands for all before it too. Or else one run.
+    source: u128,
     slot: Slot,
     asked: Asked,
 }
@@ -32,12 +32,26 @@ pub(super) enum Asked {
     SumAbove(Position),
     NamelessAbove(Position),
     Lines(Bounds),
+    DebitMarks,
+}
+
+impl AnswerKey {
+    /// For the marks of a wallet's debits in one run. The checksum is seeded with a secret of its book.
+    pub(super) fn of_marks(run: &Run, slot: Slot) -> Self {
+        let source =
+            u128::from(run.summary.seeded_checksum) << 64 | u128::from(run.summary.history);
+        Self {
+            source: run.stub.as_ref().map_or(source, |it| it.head.id),
+            slot,
+            asked: Asked::DebitMarks,
+        }
+    }
 }
 
 impl RunArchive {
     fn key(&self, slot: Slot, asked: Asked) -> AnswerKey {
         let last = self.runs[self.first_local() - 1].stub.as_ref().expect("a base has a stub");
-        AnswerKey { last_stub: last.head.id, slot, asked }
+        AnswerKey { source: last.head.id, slot, asked }
     }
 
     fn recall<T: BorshDeserialize>(&self, key: AnswerKey) -> Option<T> {
@@ -47,11 +61,15 @@ impl RunArchive {
 
     fn keep(&self, key: AnswerKey, answer: &impl BorshSerialize) {
         if is_fetching() {
-            let answer = borsh::to_vec(answer).expect("a vector takes any write");
-            // A lane takes this lock, so what is evicted is freed outside it.
-            let evicted = self.folder.answers.lock().insert(key, answer.into());
-            drop(evicted);
+            self.store_answer(key, borsh::to_vec(answer).expect("a vector takes any write").into());
         }
+    }
+
+    /// Not on a lane.
+    pub(super) fn store_answer(&self, key: AnswerKey, answer: Arc<[u8]>) {
+        // A lane takes this lock, so what is evicted is freed outside it.
+        let evicted = self.folder.answers.lock().insert(key, answer);
+        drop(evicted);
     }
 
     /// A sum over the stubs' postings above `after`.

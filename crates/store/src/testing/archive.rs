@@ -11,9 +11,9 @@ use meridian_time::Timestamp;
 
 use super::watched::{GROUP, Watched, decision, founded, save};
 use crate::{Book, Job, ObjectStore, Options, Peers, Store, fetching};
-use bucket::{Bucket, Member};
+pub use bucket::{Bucket, Member};
 
-fn archive_all(store: &Store) {
+pub fn archive_all(store: &Store) {
     store.archive_until(Timestamp::MAX);
     while store.has_queued(Job::Upload) {
         store.step(Job::Upload);

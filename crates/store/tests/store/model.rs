@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use meridian_engine::{
-    Account, Book as _, DebitPage, Decision, Paged, Read, Serial, Slot, Unreadable, posting_digest,
+    Account, Book as _, Budget, Debited, DebitsRead, Decision, Paged, Read, Serial, Slot,
+    Unreadable, posting_digest,
 };
 use meridian_model::*;
 use meridian_store::Book;
@@ -157,11 +158,8 @@ impl Model {
         let due = due.take_while(|it| positions.len() < limit || Some(it) <= positions.last());
         assert!(due.eq(positions.iter().copied().filter(of_others)));
         let later = all.iter().filter(|line| line.position.timestamp > after.timestamp);
-        let due = DebitPage::of(
-            later.map(|it| (it.position.timestamp, it.change)).collect(),
-            limit.max(1),
-        );
-        assert_eq!(book.debits(slot as Slot, (after.timestamp, at), limit.max(1))?, due);
+        let due: i128 = later.map(|it| -i128::from(it.change.min(0))).sum();
+        assert_eq!(debited(book, slot as Slot, (after.timestamp, at))?, due);
         for before in [after, Position::end_of(Timestamp::MAX)] {
             let older = &all[..all.partition_point(|line| line.position < before)];
             let page: Vec<_> = older.iter().copied().rev().take(limit).collect();
@@ -302,5 +300,26 @@ impl Model {
         }
         self.check_batches(book, self.decisions.keys().map(|it| it.identity));
         Ok(())
+    }
+}
+
+/// As a leader asks for it.
+pub fn debited(
+    book: &Book,
+    slot: Slot,
+    (after, until): (Timestamp, Timestamp),
+) -> Result<i128, Unreadable> {
+    let mut read = DebitsRead { slot, after, until, is_paged_in: false };
+    loop {
+        match book.debited(read, &Budget::new(0)) {
+            Debited::Sum(sum) => return Ok(sum),
+            Debited::Later(mut poll) if !read.is_paged_in => {
+                while matches!(poll(), Paged::Reading | Paged::Fetching) {
+                    std::thread::yield_now();
+                }
+            }
+            Debited::Later(_) | Debited::Unreadable => return Err(Unreadable),
+        }
+        read.is_paged_in = true;
     }
 }

@@ -6,6 +6,7 @@
 
 use meridian_model::{Reason, WalletId, WalletLimits, WalletState};
 use meridian_money::{ActionKind, Allowance, Used};
+use meridian_protocol::Budget;
 use meridian_protocol::ports::{Book, Slot};
 use meridian_time::{Span, Timestamp};
 
@@ -50,7 +51,7 @@ impl Escrow {
     #[cold]
     pub(super) fn rule_by_limits(
         &self,
-        book: &impl Book,
+        history: (&impl Book, &Budget),
         (id, wallet): (WalletId, WalletState),
         (posting @ Posting { slot, change, kind }, whole): (Posting, Posting),
         (age, at): (Age, Timestamp),
@@ -64,7 +65,7 @@ impl Escrow {
         }
         let ruling = match change {
             ..0 => {
-                let ruling = self.rule_debit(book, (id, wallet), posting, at, horizon.floor);
+                let ruling = self.rule_debit(history, (id, wallet), posting, at, horizon.floor);
                 self.windows.borrow_mut().count(slot, -i128::from(whole.change));
                 ruling
             }
@@ -85,7 +86,7 @@ impl Escrow {
 
     fn rule_debit(
         &self,
-        book: &impl Book,
+        history: (&impl Book, &Budget),
         (id, wallet): (WalletId, WalletState),
         Posting { slot, change, kind }: Posting,
         at: Timestamp,
@@ -106,7 +107,6 @@ impl Escrow {
         let oldest = claims.and_then(Claims::oldest);
         let question = Question {
             slot,
-            wallet: id,
             window: limit.window,
             at,
             floor,
@@ -123,7 +123,7 @@ impl Escrow {
             )
         };
         let is_within = |most| allowance(most, 0) == Allowance::Within;
-        let found = self.windows.borrow_mut().debited(book, question, is_within);
+        let found = self.windows.borrow_mut().debited(history, question, is_within);
         match found.map(|it| it.map_or(Allowance::Within, |debited| allowance(debited, undecided)))
         {
             Ok(Allowance::Within) => EscrowVerdict::Claim,

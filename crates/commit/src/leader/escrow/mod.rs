@@ -28,6 +28,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use meridian_model::{Identity, Kind, Plan, Reason, WalletId, WalletLimits, WalletStatus};
 use meridian_money::{ActionKind, is_within_limits_at_a_glance};
+use meridian_protocol::Budget;
 use meridian_protocol::ports::{Account, Book, Slot};
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
@@ -223,7 +224,7 @@ impl Escrow {
     #[inline(always)]
     pub fn rule(
         &self,
-        book: &impl Book,
+        history @ (book, _): (&impl Book, &Budget),
         claim_request: ClaimRequest,
         at: Timestamp,
         horizon: impl Fn() -> Horizon,
@@ -233,10 +234,10 @@ impl Escrow {
             .iter()
             .all(|&it| self.is_unhindered(book, book.account(it.slot), it, at))
         {
-            debug_assert_eq!(self.weigh(book, claim_request, at, horizon), EscrowVerdict::Claim);
+            debug_assert_eq!(self.weigh(history, claim_request, at, horizon), EscrowVerdict::Claim);
             return EscrowVerdict::Claim;
         }
-        self.weigh(book, claim_request, at, horizon)
+        self.weigh(history, claim_request, at, horizon)
     }
 
     /// Whether it is a plain posting that fits with ease, on a wallet where nothing else goes on.
@@ -268,7 +269,7 @@ impl Escrow {
     #[inline(never)]
     fn weigh(
         &self,
-        book: &impl Book,
+        history @ (book, _): (&impl Book, &Budget),
         claim_request: ClaimRequest,
         at: Timestamp,
         horizon: impl Fn() -> Horizon,
@@ -285,8 +286,13 @@ impl Escrow {
             let wallet = account.state(book.amendments(slot), held);
             if wallet.limits != WalletLimits::NONE {
                 let (owner, when) = ((account.wallet, wallet), (claim_request.age, at));
-                ruling =
-                    ruling.max(self.rule_by_limits(book, owner, (posting, whole), when, horizon()));
+                ruling = ruling.max(self.rule_by_limits(
+                    history,
+                    owner,
+                    (posting, whole),
+                    when,
+                    horizon(),
+                ));
             }
             if (!is_plain
                 || wallet.status != WalletStatus::Open

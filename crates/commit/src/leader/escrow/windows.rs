@@ -1,29 +1,22 @@
-//! How much a wallet has been debited in a rolling window, which its leader reads from its postings.
+//! How much a wallet has been debited in a rolling window. The book has [sums of debits](Book::debited) for any period.
 //!
-//! So a limit on debits needs nothing in the log or the book. A wallet with few postings is read whole each time.
-//! For a busy one the leader keeps two running sums, up to the window's start and up to the present, and reads
-//! only the postings that either has yet to pass. While the wallet is far from its limit, it seldom reads even those.
+//! A whole window takes a few seeks in each run. So the leader keeps two running sums, up to the window's start and up to
+//! the present, and asks only for the periods that either has yet to pass. Far from its limit, a wallet seldom needs even those.
 
-use meridian_model::WalletId;
-use meridian_protocol::ports::{Book, Paged, PagingIn, Read, Slot};
+use meridian_protocol::Budget;
+use meridian_protocol::ports::{Book, Debited, DebitsRead, Paged, PagingIn, Slot};
 use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
-const PAGE_ROWS: usize = 4_096;
-/// One turn reads as many as all before it, within these bounds. A longer read goes on when its debit comes back.
-const ROWS_AT_ONCE: [usize; 2] = [4 * PAGE_ROWS, 32 * PAGE_ROWS];
-/// Reading fewer again costs less than keeping their sums.
-const KEPT_ROWS_MIN: u64 = 32;
-/// The sums catch up after so many debits, or so long, so that they never have far to go.
+/// The sums catch up after so many debits, or so long, so that the bound stays close.
 const UNREAD_DEBITS_MAX: u32 = 256;
 const UNREAD_SPAN_MAX: Span = Span::from_millis(100);
-/// Unused sums are dropped after this, or if they have read a page of rows, after their window.
-const UNUSED_MAX: Span = Span::from_secs(10);
+/// A window is kept until at least so many other wallets of its group have been debited.
+const RECENT_MAX: usize = 4_096;
 
 #[derive(Clone, Copy)]
 pub struct Question {
     pub slot: Slot,
-    pub wallet: WalletId,
     pub window: Span,
     /// The window's end. It is above `floor`, but may be below that of an earlier question.
     pub at: Timestamp,
@@ -35,7 +28,7 @@ pub struct Question {
     pub undecided: i128,
 }
 
-/// The postings are being fetched, or are too many for one turn.
+/// The sums are being fetched, or the turn has spent its budget.
 #[derive(Debug, PartialEq, Eq)]
 pub struct NotYet;
 
@@ -61,21 +54,21 @@ struct Window {
     end: RunningSum,
     bound: Option<Bound>,
     parity: i128,
-    rows: u64,
-    kept_until: Timestamp,
     paging: Option<PagingIn>,
 }
 
 #[derive(Default)]
 pub struct Windows {
-    kept: FxHashMap<Slot, Window>,
-    swept: Timestamp,
+    /// Two generations, so that forgetting needs no search.
+    recent: FxHashMap<Slot, Window>,
+    earlier: FxHashMap<Slot, Window>,
 }
 
 impl Windows {
     /// Every debit of a wallet that has a limit is counted before it is claimed. One that is not claimed does no harm.
     pub fn count(&mut self, slot: Slot, amount: i128) {
-        let Some(window) = self.kept.get_mut(&slot) else { return };
+        let kept = self.recent.get_mut(&slot).or_else(|| self.earlier.get_mut(&slot));
+        let Some(window) = kept else { return };
         window.bound = window.bound.filter(|_| window.is_intact());
         if let Some(bound) = &mut window.bound {
             (bound.most, bound.debits) = (bound.most + amount, bound.debits.saturating_add(1));
@@ -86,23 +79,19 @@ impl Windows {
     /// The window's posted debits. Or `None` if, even with the undecided ones, they come to no more than a sum that `is_harmless`.
     pub fn debited(
         &mut self,
-        book: &impl Book,
+        (book, budget): (&impl Book, &Budget),
         question @ Question { slot, window: length, at, floor, undecided, .. }: Question,
         is_harmless: impl Fn(i128) -> bool,
     ) -> Result<Option<i128>, NotYet> {
-        if floor - self.swept > UNUSED_MAX {
-            self.kept.retain(|_, window| floor < window.kept_until);
-            self.kept.shrink_to(2 * self.kept.len());
-            self.swept = floor;
-        }
         let limit_set = book.amendments(slot).debit_limit_changed();
-        let kept = self.kept.remove(&slot).filter(|it| it.limit_set == limit_set && it.is_intact());
+        let kept = self.recent.remove(&slot).or_else(|| self.earlier.remove(&slot));
+        let kept = kept.filter(|it| it.limit_set == limit_set && it.is_intact());
         let mut window = kept.unwrap_or_else(|| Window::new(limit_set, floor - length));
         let enough = window.bound.filter(|it| it.from <= at && is_harmless(it.most));
         let is_fresh = |it: Bound| it.debits < UNREAD_DEBITS_MAX && at - it.from < UNREAD_SPAN_MAX;
         let found = match enough.is_some_and(is_fresh) {
             true => Ok(None),
-            false => window.read(book, question).map(Some),
+            false => window.read(book, budget, question).map(Some),
         };
         match (&found, &mut window.bound) {
             (&Ok(Some(debited)), bound) => {
@@ -111,12 +100,11 @@ impl Windows {
             (Err(NotYet), Some(bound)) => (bound.from, bound.debits) = (bound.from.max(at), 0),
             _ => {}
         }
-        if found.is_err() || window.rows >= KEPT_ROWS_MIN {
-            let is_dear = window.rows >= PAGE_ROWS as u64;
-            window.kept_until = floor + if is_dear { length.max(UNUSED_MAX) } else { UNUSED_MAX };
-            window.parity = window.parity();
-            self.kept.insert(slot, window);
+        if self.recent.len() >= RECENT_MAX {
+            self.earlier = std::mem::take(&mut self.recent);
         }
+        window.parity = window.parity();
+        self.recent.insert(slot, window);
         found.or_else(|not_yet| enough.map(|_| None).ok_or(not_yet))
     }
 }
@@ -124,8 +112,7 @@ impl Windows {
 impl Window {
     fn new(limit_set: Option<Timestamp>, after: Timestamp) -> Self {
         let start = RunningSum { passed: after, sum: 0 };
-        let (bound, paging, kept_until) = (None, None, after);
-        Self { limit_set, start, end: start, bound, parity: 0, rows: 0, kept_until, paging }
+        Self { limit_set, start, end: start, bound: None, parity: 0, paging: None }
     }
 
     fn parity(&self) -> i128 {
@@ -140,62 +127,39 @@ impl Window {
         self.parity == self.parity()
     }
 
-    fn read(&mut self, book: &impl Book, question: Question) -> Result<i128, NotYet> {
-        let Question { window, at, floor, settled, .. } = question;
+    fn read(
+        &mut self,
+        book: &impl Book,
+        budget: &Budget,
+        question: Question,
+    ) -> Result<i128, NotYet> {
+        let Question { slot, window, at, floor, settled, .. } = question;
         let is_paged_in = match self.paging.as_mut().map(|poll| poll()) {
             Some(Paged::Reading | Paged::Fetching) => return Err(NotYet),
+            _ if budget.is_spent_for_requests() => return Err(NotYet),
             Some(Paged::Done) => true,
             Some(Paged::Failed) | None => false,
         };
-        let rows_max = (self.rows as usize).clamp(ROWS_AT_ONCE[0], ROWS_AT_ONCE[1]);
-        let mut reader = Reader { book, question, rows: 0, rows_max, is_paged_in, paging: None };
-        let found = reader.sum_to(&mut self.end, Timestamp::MAX, settled).and_then(|end| {
-            Ok(end - reader.sum_to(&mut self.start, at - window, settled.min(floor - window))?)
-        });
-        (self.rows, self.paging) = (self.rows + reader.rows as u64, reader.paging);
-        found
-    }
-}
-
-/// One turn's reads of a wallet's postings.
-struct Reader<'a, B> {
-    book: &'a B,
-    question: Question,
-    rows: usize,
-    rows_max: usize,
-    /// This turn does not ask for the disk again, so it gets through however little is cached.
-    is_paged_in: bool,
-    paging: Option<PagingIn>,
-}
-
-impl<B: Book> Reader<'_, B> {
-    /// The sum up to `until`. `running` takes in the postings up to `final_until`, which no later question can differ about.
-    fn sum_to(
-        &mut self,
-        running: &mut RunningSum,
-        until: Timestamp,
-        final_until: Timestamp,
-    ) -> Result<i128, NotYet> {
-        let (Question { slot, wallet, .. }, mut reached) = (self.question, *running);
-        while reached.passed < until.min(self.book.ceiling(slot)) {
-            if !self.is_paged_in {
-                // A balance in the past needs the same blocks, and the book can tell if those are cached.
-                self.paging = self.book.page_in(Read::Balances(&[wallet], reached.passed));
+        let (ceiling, Self { start, end, paging, .. }) = (book.ceiling(slot), self);
+        *paging = None;
+        let mut between = |after: Timestamp, until: Timestamp| {
+            if after >= until.min(ceiling) {
+                return Ok(0);
             }
-            if self.paging.is_some() || self.rows >= self.rows_max {
-                return Err(NotYet);
+            match book.debited(DebitsRead { slot, after, until, is_paged_in }, budget) {
+                Debited::Sum(sum) => return Ok(sum),
+                Debited::Later(poll) => *paging = Some(poll),
+                Debited::Unreadable => {}
             }
-            let page =
-                self.book.debits(slot, (reached.passed, until), PAGE_ROWS).or(Err(NotYet))?;
-            for &(timestamp, change) in &page.debits {
-                reached.sum -= i128::from(change);
-                running.sum -= if timestamp <= final_until { change.into() } else { 0 };
-            }
-            reached.passed = page.full_at.unwrap_or(until);
-            running.passed = running.passed.max(reached.passed.min(final_until));
-            self.rows += page.postings;
-        }
-        running.passed = running.passed.max(final_until);
-        Ok(reached.sum)
+            Err(NotYet)
+        };
+        // A running sum takes in the postings up to `final_until`, which no later question can differ about.
+        let mut sum_to = |running: &mut RunningSum, until, final_until: Timestamp| {
+            running.sum += between(running.passed, final_until)?;
+            running.passed = running.passed.max(final_until);
+            Ok(running.sum + between(running.passed, until)?)
+        };
+        let up_to_now = sum_to(end, Timestamp::MAX, settled)?;
+        Ok(up_to_now - sum_to(start, at - window, settled.min(floor - window))?)
     }
 }

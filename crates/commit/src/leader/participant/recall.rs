@@ -20,6 +20,8 @@ use crate::ledger::{DependencyState, PrepareNumber, Record};
 
 const PAGE_ROWS: usize = 256;
 const PAGES_PER_SWEEP: usize = 8;
+/// What a row takes of the turn's budget.
+const ROW: usize = 32;
 /// An owner repeats its question until it is answered, so the others lose only time.
 const SEARCHES_MAX: usize = 1_024;
 
@@ -52,8 +54,12 @@ impl<B: Book> Leader<'_, B> {
 
     pub(crate) fn search_history(&mut self) {
         for _ in 0..PAGES_PER_SWEEP {
-            let Some(&Search { slot, mut after, mut until, .. }) =
-                self.leadership.participant.searches.front()
+            let Some(&Search { slot, mut after, mut until, .. }) = self
+                .leadership
+                .participant
+                .searches
+                .front()
+                .filter(|_| !self.lane.turn.budget.is_spent())
             else {
                 return;
             };
@@ -67,6 +73,7 @@ impl<B: Book> Leader<'_, B> {
             let Ok(page) = self.ledger.book.statement(slot, after, until, PAGE_ROWS) else {
                 return;
             };
+            self.lane.turn.budget.spend(ROW * (1 + page.len()));
             for search @ Search { trace, after, .. } in of_wallet {
                 let found = page.iter().find(|line| {
                     line.position.identity == trace.identity

@@ -14,8 +14,7 @@ use meridian_time::Timestamp;
 use super::Leader;
 use super::agreement::AgreementStep;
 
-/// What a lane may read in one tick, over all its groups. It is about 2,000 wallets that have changed.
-pub const LISTING_PER_TICK: usize = 1 << 18;
+/// In the units of the turn's budget, which so lasts for about 2,000 wallets that have changed.
 /// A wallet that has not changed is passed over in memory, and any other may need the disk.
 const UNCHANGED_WALLET: usize = 1;
 const CHANGED_WALLET: usize = 128;
@@ -55,20 +54,22 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    /// At every tick. It takes what it reads from the lane's `budget`.
-    pub fn send_lists(&mut self, budget: &mut usize) {
-        self.send_posted_lists(budget);
-        self.send_shared_lists(budget);
-        self.send_recounts(budget);
-        self.read_for_repairs(budget);
+    /// At every tick. It takes what it reads from the turn's budget.
+    pub fn send_lists(&mut self) {
+        self.send_posted_lists();
+        self.send_shared_lists();
+        self.send_recounts();
+        self.read_for_repairs();
     }
 
-    fn send_posted_lists(&mut self, budget: &mut usize) {
+    fn send_posted_lists(&mut self) {
         let cursors = self.leadership.repair.listings.values().map(|it| it.1.cursor);
-        let Some(cursor) = cursors.min().filter(|_| *budget > 0) else { return };
+        let Some(cursor) = cursors.min().filter(|_| !self.lane.turn.budget.is_spent()) else {
+            return;
+        };
         let due = self.leadership.repair.listings.extract_if(.., |_, it| it.1.cursor == cursor);
         let mut pages: Pages = due.map(|(peer, (to, asked))| (peer, (to, asked, vec![]))).collect();
-        if let Ok(next) = self.fill_pages(&mut pages, cursor, budget) {
+        if let Ok(next) = self.fill_pages(&mut pages, cursor) {
             pages.into_iter().for_each(|(peer, page)| self.send_page(peer, page, next));
         } else if self.ledger.book.damage().is_none() {
             // The book is fetching from the archive.
@@ -84,7 +85,6 @@ impl<B: Book> Leader<'_, B> {
         &self,
         pages: &mut Pages,
         mut cursor: Cursor,
-        budget: &mut usize,
     ) -> Result<Option<Cursor>, Unreadable> {
         let (book, mut longest) = (&self.ledger.book, 0);
         let after = pages.values().map(|it| it.1.after).min().unwrap_or(Timestamp::MAX);
@@ -92,17 +92,17 @@ impl<B: Book> Leader<'_, B> {
         while let (slot, read) = cursor
             && slot < book.wallets()
         {
-            if *budget == 0 || longest + ROWS_AT_ONCE > LISTED_MAX {
+            if self.lane.turn.budget.is_spent() || longest + ROWS_AT_ONCE > LISTED_MAX {
                 return Ok(Some(cursor));
             }
             cursor = (slot + 1, None);
             if book.ceiling(slot) <= after {
-                *budget = budget.saturating_sub(UNCHANGED_WALLET);
+                self.lane.turn.budget.spend(UNCHANGED_WALLET);
                 continue;
             }
             let from = read.map_or(Position::end_of(after), |it| it.max(Position::end_of(after)));
             let mut positions = book.positions(slot, from, ROWS_AT_ONCE)?;
-            *budget = budget.saturating_sub(CHANGED_WALLET + POSTING * positions.len());
+            self.lane.turn.budget.spend(CHANGED_WALLET + POSTING * positions.len());
             positions.retain(|it| it.timestamp <= until);
             if let Some(&last) = positions.get(ROWS_AT_ONCE - 1) {
                 cursor = (slot, Some(last));

@@ -190,19 +190,19 @@ impl<B: Book> Leader<'_, B> {
             && state.prepared.iter().next().is_none_or(|it| !agreement.repairs.is_old(it.0))
     }
 
-    /// At every tick. It takes what it reads from the lane's `budget`. One reading serves all who ask for that part
+    /// At every tick. It takes what it reads from the turn's budget. One reading serves all who ask for that part
     /// of the holds, and the one that is furthest behind goes first.
-    pub(super) fn send_recounts(&mut self, budget: &mut usize) {
+    pub(super) fn send_recounts(&mut self) {
         let askers = &self.leadership.repair.recounts.askers;
         let Some(first) = askers.values().map(|it| it.1.cursor).min() else { return };
-        if *budget == 0 || !self.may_answer_recounts() {
+        if self.lane.turn.budget.is_spent() || !self.may_answer_recounts() {
             return;
         }
         let page = |asked| RecountPage { asked, releases: vec![], ends: vec![], next: first };
         let mut pages = BTreeMap::from_iter(askers.iter().map(|(&peer, it)| (peer, page(it.1))));
         if let RecountCursor::Holds(from) = first {
             // If it cannot be read, the book is fetching from the archive.
-            let Some(next) = self.add_releases(&mut pages, from, budget) else { return };
+            let Some(next) = self.add_releases(&mut pages, from) else { return };
             pages.retain(|_, page| page.asked.cursor < next);
             pages.values_mut().for_each(|page| page.next = next);
         } else {
@@ -221,12 +221,11 @@ impl<B: Book> Leader<'_, B> {
         &self,
         pages: &mut BTreeMap<GroupId, RecountPage>,
         from: TallyKey,
-        budget: &mut usize,
     ) -> Option<RecountCursor> {
         let mut range = TallyRange::all_holds();
         range.keys.start = from.clamp(range.keys.start, range.keys.end);
         let rows = self.ledger.book.tallies(&range, LISTED_MAX + 1).ok()?;
-        *budget = budget.saturating_sub(ROW * (1 + rows.len()));
+        self.lane.turn.budget.spend(ROW * (1 + rows.len()));
         // What we have posted late is below this.
         let (late_until, mut named) = (self.lost_until().unwrap_or(Timestamp::ZERO), 0);
         for (read, &(key, amount)) in rows.iter().enumerate() {
@@ -243,7 +242,7 @@ impl<B: Book> Leader<'_, B> {
             {
                 let release = self.release_at(slot, hold, at, amount.saturating_neg())?;
                 named += release.by.len();
-                *budget = budget.saturating_sub(ROW * (1 + release.by.len()));
+                self.lane.turn.budget.spend(ROW * (1 + release.by.len()));
                 page.releases.extend((release.at <= page.asked.until).then_some(release));
             }
         }

@@ -26,7 +26,7 @@ use super::{Leader, Leadership};
 use crate::ledger::{AgreementRecord, RepairRecord};
 
 const PAGE_ROWS: usize = 1_024;
-/// What a row takes of [`LISTING_PER_TICK`](crate::leader::LISTING_PER_TICK). So a lane reads four pages in a tick.
+/// What a row takes of the turn's [budget](meridian_protocol::Budget). So a lane reads four pages in a tick.
 pub(super) const ROW: usize = 64;
 const OVERRELEASED: &str = "an earlier release freed more than a hold reserved, so held money may have been \
                             spent: the runbook says how to check, under \"Repairs after an upgrade\"";
@@ -74,14 +74,14 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    /// At every tick. It takes what it reads from the lane's `budget`.
-    pub(super) fn read_for_repairs(&mut self, budget: &mut usize) {
+    /// At every tick. It takes what it reads from the turn's budget.
+    pub(super) fn read_for_repairs(&mut self) {
         for read in [Self::search_for_late_legs, Self::scan_holds] {
-            if *budget > 0
+            if !self.lane.turn.budget.is_spent()
                 && let Some(rows) = read(self)
             {
                 self.lane.turn.counters.repair_rows += rows as u64;
-                *budget = budget.saturating_sub(ROW * (1 + rows));
+                self.lane.turn.budget.spend(ROW * (1 + rows));
             }
         }
     }

@@ -21,7 +21,7 @@ use super::Leader;
 use super::agreement::AgreementStep;
 use crate::ledger::AgreementRecord;
 
-/// What a row takes of [`LISTING_PER_TICK`](crate::leader::LISTING_PER_TICK).
+/// What a row takes of the turn's [budget](meridian_protocol::Budget).
 const ROW: usize = 16;
 
 /// The questions that may be answered, by the group that has asked.
@@ -88,9 +88,9 @@ impl<B: Book> Leader<'_, B> {
         self.close_then(Timestamp::ZERO, AgreementStep::ListShared(peer, asker));
     }
 
-    /// At every tick. It takes what it reads from the lane's `budget`.
-    pub(super) fn send_shared_lists(&mut self, budget: &mut usize) {
-        if self.leadership.repair.shared_listings.is_empty() || *budget == 0 {
+    /// At every tick. It takes what it reads from the turn's budget.
+    pub(super) fn send_shared_lists(&mut self) {
+        if self.leadership.repair.shared_listings.is_empty() || self.lane.turn.budget.is_spent() {
             return;
         }
         let mut askers = std::mem::take(&mut self.leadership.repair.shared_listings);
@@ -102,7 +102,7 @@ impl<B: Book> Leader<'_, B> {
         let journal = starts.clone().min().zip(starts.map(|it| it.1).max()).and_then(
             |((after, _), until)| self.ledger.book.journal(after, until, LISTED_MAX).ok(),
         );
-        *budget = budget.saturating_sub(journal.as_ref().map_or(0, |it| ROW * it.decisions.len()));
+        self.lane.turn.budget.spend(journal.as_ref().map_or(0, |it| ROW * it.decisions.len()));
         askers.retain(|&peer, &mut Asker { to, asked, came }| {
             let mut page = SharedPage {
                 asked,
@@ -120,10 +120,8 @@ impl<B: Book> Leader<'_, B> {
                     reached
                         .map(|journal| self.add_transfers(&mut page, peer, journal, (after, until)))
                 }
-                SharedCursor::Draws(_) if *budget == 0 => None,
-                SharedCursor::Draws(from) => {
-                    self.add_noted_draws(&mut page, peer, from, budget).ok()
-                }
+                SharedCursor::Draws(_) if self.lane.turn.budget.is_spent() => None,
+                SharedCursor::Draws(from) => self.add_noted_draws(&mut page, peer, from).ok(),
                 SharedCursor::Unposted(from) => Some(self.add_unposted(&mut page, peer, from)),
                 SharedCursor::End => Some(SharedCursor::End),
             };
@@ -204,12 +202,11 @@ impl<B: Book> Leader<'_, B> {
         page: &mut SharedPage,
         peer: GroupId,
         from: TallyKey,
-        budget: &mut usize,
     ) -> Result<SharedCursor, Unreadable> {
         let mut range = TallyRange::noted_after(page.asked.after);
         range.keys.start = from.clamp(range.keys.start, range.keys.end);
         let rows = self.ledger.book.tallies(&range, LISTED_MAX + 1)?;
-        *budget = budget.saturating_sub(ROW * (1 + rows.len()));
+        self.lane.turn.budget.spend(ROW * (1 + rows.len()));
         let mut late = BTreeMap::<_, Vec<_>>::new();
         for &(identity, at) in &self.ledger.state.agreement.posted_late {
             late.entry(at).or_default().push(identity);

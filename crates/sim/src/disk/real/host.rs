@@ -46,6 +46,8 @@ pub struct Machine {
     pub last_moment: Option<Tree>,
     /// Why the store ended the process, if it did.
     pub stopped_by: Option<(ErrorKind, String)>,
+    /// Of files, through the cache.
+    pub reads: usize,
     cached_for: Duration,
     open_files_max: u64,
     without: Option<StoreSafeguard>,
@@ -88,6 +90,7 @@ impl SimulatedHost {
             dice,
             now: Duration::ZERO,
             spite: 0,
+            reads: 0,
             full_until: Duration::ZERO,
             changes_left: None,
             last_moment: None,
@@ -232,7 +235,8 @@ impl OpenFile {
 
 impl File for OpenFile {
     fn read(&self, buffer: &mut [u8], offset: u64, patience: Patience) -> io::Result<()> {
-        let Machine { tree, now, cached_for, .. } = &mut *self.host.0.lock();
+        let Machine { tree, now, cached_for, reads, .. } = &mut *self.host.0.lock();
+        *reads += 1;
         let file = tree.inode(self.id);
         if patience == Patience::CacheOnly && file.cached_until <= *now {
             return Err(ErrorKind::WouldBlock.into());

@@ -147,6 +147,11 @@ impl RealStore {
         paths
     }
 
+    /// How many blocks it has read so far.
+    pub fn reads(&self) -> usize {
+        self.host.0.lock().reads
+    }
+
     pub fn set_time(&self, now: Duration, spite: u32) {
         let machine = &mut *self.host.0.lock();
         (machine.now, machine.spite) = (now, spite);

@@ -6,17 +6,17 @@ use super::*;
 
 const HOUR: Span = Span::from_secs(3_600);
 
-fn cap(wallet: WalletId, cap: Option<i64>) -> Kind {
+pub fn cap(wallet: WalletId, cap: Option<i64>) -> Kind {
     Kind::Amend { wallet, amendment: Amendment::MaxBalance(cap) }
 }
 
-fn debit_limit(wallet: WalletId, amount: i64, window: Span) -> Kind {
+pub fn debit_limit(wallet: WalletId, amount: i64, window: Span) -> Kind {
     Kind::Amend { wallet, amendment: Amendment::DebitLimit(Some(DebitLimit { amount, window })) }
 }
 
 impl Bank {
     /// All the others must be declined for this reason.
-    fn confirmed_among(&mut self, calls: &[CallId], reason: Reason) -> usize {
+    pub fn confirmed_among(&mut self, calls: &[CallId], reason: Reason) -> usize {
         let reasons = Vec::from_iter(calls.iter().map(|&it| self.outcome(it).reason));
         assert!(reasons.iter().all(|it| it.is_none_or(|it| it == reason)), "{reasons:?}");
         reasons.iter().filter(|it| it.is_none()).count()
@@ -164,7 +164,7 @@ fn a_new_limit_is_not_kept_waiting_by_a_stream_of_payments_and_none_passes_it() 
     }
 }
 
-/// Its leader keeps running sums, and a successor must read more postings than it does in one turn.
+/// Its leader keeps running sums, which a successor lacks.
 #[test]
 fn a_busy_wallets_limit_is_exact_as_its_window_rolls_and_its_leader_changes() {
     let mut bank = Bank::open();

@@ -1,5 +1,6 @@
 //! Holds, refunds, exchanges, changes of terms and deadlines, among three groups that share no node.
 
+mod budget;
 mod fairness;
 mod features;
 mod full_batches;
@@ -77,7 +78,11 @@ impl Bank {
     }
 
     fn with(shape: Shape) -> Self {
-        let world = World::new(shape, 1, Options::default());
+        Self::with_options(shape, Options::default())
+    }
+
+    fn with_options(shape: Shape, options: Options) -> Self {
+        let world = World::new(shape, 1, options);
         let sharding = world.topology().sharding;
         let of_group =
             |group, nth| (0..).filter(|&it| sharding.group_of(it) == group).nth(nth).unwrap();
