@@ -47,11 +47,13 @@ impl Ledger {
     fn pay(&mut self, count: usize) {
         for _ in 0..count {
             let random = scatter(self.postings.len() as u64);
-            let slot = if random % 16 == 0 { (random >> 8) as Slot % WALLETS } else { BUSY };
+            let slot =
+                if random.is_multiple_of(16) { (random >> 8) as Slot % WALLETS } else { BUSY };
             let balance = self.book.account(slot).balance;
-            let amount = if random % 7 == 0 { 1 << 61 } else { 1 + (random >> 54) as i64 };
+            let amount = if random.is_multiple_of(7) { 1 << 61 } else { 1 + (random >> 54) as i64 };
             self.now += (random >> 16) as i64 % 3;
-            let at = self.now - if random % 11 == 0 { (random >> 24) as i64 % 500 } else { 0 };
+            let at =
+                self.now - if random.is_multiple_of(11) { (random >> 24) as i64 % 500 } else { 0 };
             self.post(slot, at, if balance > 0 { -amount } else { amount });
         }
     }
