@@ -11,6 +11,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_engine::debit_of;
+use meridian_model::sizes;
 
 use super::block::Block;
 use super::file::{RunFile, Source, Stream};
@@ -20,8 +21,7 @@ use crate::cache::Patience;
 use crate::codec::{Input, put_signed, put_unsigned, sign};
 use crate::failure::{Outcome, ensure};
 
-/// Well above a block that ends in the largest row.
-pub const BLOCK_BYTES_MAX: u32 = 256 << 10;
+pub const BLOCK_BYTES_MAX: u32 = sizes::BLOCK_BYTES_MAX as u32;
 const HEIGHT_MAX: u8 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
