@@ -36,6 +36,6 @@ It still keeps two running sums and an upper bound for each wallet, since a whol
 Listing for a write-off had a budget for each tick, and sums of debits had one for each debit. Now `Turn::budget` serves both, and the search for a forgotten attempt too. Requests may take three quarters of it, so that a flood of them stops no repair.
 A debit that finds it spent passes by its wallet's upper bound, or else steps aside for a round.
 
-The simulator does not trust the engine's count. It counts the rows that books return and the blocks that the store reads, and half of its seeds have a budget of four seeks.
+The simulator does not trust the engine's count. It counts the rows that books return and the blocks that the store reads, and its seeds with an even number of nodes have a budget of four seeks.
 
 **Not under the budget:** work in proportion to a turn's inputs, such as a capture's tallies or a read of balances. The first read of a busy wallet's past also summarises a whole memtable, which is charged but not split.

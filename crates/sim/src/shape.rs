@@ -209,7 +209,7 @@ impl Shape {
                 unsaved_bytes,
                 retained_bytes: unsaved_bytes * dice.pick(&[1, 2, 8]),
                 // It follows from another draw, so that a seed keeps its faults and its requests.
-                turn_budget: if nodes % 2 == 0 { 4 * Budget::SEEK } else { Budget::USUAL },
+                turn_budget: if nodes.is_multiple_of(2) { 4 * Budget::SEEK } else { Budget::USUAL },
                 ..Limits::default()
             },
             // It follows from other draws, so that a seed keeps its faults and its requests.
