@@ -214,7 +214,7 @@ impl<D: Disk> Groups<D> {
         lane: &mut Lane,
         from: Endpoint,
         id: GroupId,
-        message: ReplicaMessage,
+        mut message: ReplicaMessage,
         (theirs, checksum): (&Incarnations, Option<Checksum>),
     ) {
         if !validation::is_well_formed(&message, from.node, lane.turn.config.me.node) {
@@ -245,6 +245,7 @@ impl<D: Disk> Groups<D> {
             && group.has_same_log(lane, from.node, &message, checksum);
         group.end_lost_leadership(lane);
         let (me, replica) = (group.replica.id, &mut group.replica);
+        replica.drop_unproved_commit(&mut message, checksum);
         match message {
             _ if !is_accepted => {}
             ReplicaMessage::Raft(raft) if raft.0.to == me.0 => group.step(lane, *raft.0),

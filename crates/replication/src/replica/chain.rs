@@ -99,6 +99,9 @@ impl Replica {
             ReplicaMessage::Raft(raft) => match raft.0.msg_type {
                 MsgAppend | MsgSnapshot => raft.0.index,
                 MsgAppendResponse if !raft.0.reject => raft.0.index,
+                MsgRequestVoteResponse | MsgRequestPreVoteResponse if raft.0.commit > 0 => {
+                    raft.0.commit
+                }
                 MsgRequestVote | MsgRequestVoteResponse => last()?,
                 MsgRequestPreVote | MsgRequestPreVoteResponse => last()?,
                 _ => return None,
@@ -110,6 +113,36 @@ impl Replica {
             _ => return None,
         };
         self.checksum_at(index)
+    }
+
+    /// A request for a vote, or a refusal, tells its sender's commit by term and index alone. That counts only if we
+    /// also have the entry that the message names, which [`Self::compare_log`] has found alike: see `models/told_commit.pml`.
+    pub fn drop_unproved_commit(&self, message: &mut ReplicaMessage, theirs: Option<Checksum>) {
+        let ReplicaMessage::Raft(raft) = message else { return };
+        // Only those of an election have this.
+        if raft.0.commit_term == 0 {
+            return;
+        }
+        let (commit, log) = (raft.0.commit, &self.raft.raft.raft_log);
+        let is_proved = match theirs {
+            Some(Checksum { entry, .. }) => {
+                entry.index >= commit && log.match_term(entry.index, entry.term)
+            }
+            None => self.checksum_at(commit).is_none(),
+        };
+        if !is_proved {
+            (raft.0.commit, raft.0.commit_term) = (0, 0);
+        }
+    }
+
+    /// Whether our entry at this place can be the change of members that a peer has there. A write-off's is the first
+    /// of its term.
+    pub(super) fn may_be_change(&self, LogEnd { term, index }: LogEnd) -> bool {
+        let log = &self.raft.raft.raft_log;
+        index > log.committed
+            && log.match_term(index, term)
+            && (!log.match_term(index - 1, term)
+                || !self.changes_between(index - 1, index).is_empty())
     }
 
     fn differs_from(&self, theirs: Checksum) -> bool {

@@ -100,7 +100,7 @@ impl Replica {
         self.changes_between(self.raft.raft.raft_log.committed, self.log_end().index)
     }
 
-    fn changes_between(&self, after: u64, index: u64) -> Vec<ConfChange> {
+    pub(super) fn changes_between(&self, after: u64, index: u64) -> Vec<ConfChange> {
         let (log, context) = (&self.raft.raft.raft_log, GetEntriesContext::empty(false));
         let tail = log.slice(after + 1, index + 1, None, context);
         let tail = tail.expect("unapplied entries are never compacted");

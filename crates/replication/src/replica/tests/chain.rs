@@ -140,3 +140,55 @@ fn an_entry_that_goes_wrong_in_its_leaders_memory_is_not_sent_to_a_follower() {
         assert_eq!((is_sent, scene.replica.log().is_damaged.get()), (data == "a", data != "a"));
     }
 }
+
+/// The sender's log may go on past ours, so its end shows nothing about the entry that it has committed.
+#[test]
+fn an_election_commits_only_an_entry_that_a_checksum_has_shown_to_be_the_senders() {
+    let has = |data: &[&str]| {
+        let mut scene = migrated(&[], 0);
+        scene.take(append(BASE.term, entries(3, FIRST, data)));
+        scene
+    };
+    let sender = has(&["", "a", "b"]);
+    let told = |msg_type, reject| {
+        let (commit, commit_term) = (FIRST + 1, 3);
+        let (from, to, term) = (B.0, ME.0, 3);
+        let message = Message { msg_type, reject, from, to, term, commit, commit_term, ..at(BASE) };
+        ReplicaMessage::Raft(RaftMessage(Box::new(message)))
+    };
+    for (ours, is_refusal, commits) in [
+        (&["", "x"][..], false, false),
+        (&["", "x"], true, false),
+        (&["", "a"], true, true),
+        (&["", "a", "b"], false, true),
+    ] {
+        let mut scene = has(ours);
+        let mut message = match is_refusal {
+            true => told(MessageType::MsgRequestPreVoteResponse, true),
+            false => told(MessageType::MsgRequestPreVote, false),
+        };
+        if is_refusal {
+            scene.replica.raft.raft.become_pre_candidate();
+        } else {
+            scene.replica.raft.raft.become_follower(3, raft::INVALID_ID);
+        }
+        let theirs = sender.replica.checksum_for(&message);
+        let lane = &mut scene.lane.for_replica();
+        if scene.replica.compare_log(lane, B.node(), &message, theirs) == LogMatch::Alike {
+            scene.replica.drop_unproved_commit(&mut message, theirs);
+            let ReplicaMessage::Raft(raft) = message else { unreachable!() };
+            scene.replica.raft.step(*raft.0).unwrap();
+        }
+        assert_eq!(scene.replica.raft.raft.raft_log.committed > FIRST, commits, "{ours:?}");
+    }
+}
+
+#[test]
+fn a_report_of_a_change_of_members_commits_no_other_entry_in_its_place() {
+    let mut scene = migrated(&[], 0);
+    scene.take(append(BASE.term, entries(3, FIRST, &["", "x"])));
+    let mut report = scene.report(B, 3, LogEnd { term: 3, index: FIRST + 2 });
+    (report.members.changed_at, report.members.changed_in) = (FIRST + 1, 3);
+    scene.hear(report);
+    assert_eq!(scene.replica.raft.raft.raft_log.committed, BASE.index);
+}

@@ -1,0 +1,17 @@
+# An election committed a restored leader's second entry
+
+**Who found it.** Seed 510000546, in a sweep that was run for the clock. It fails on 0.5.0 too.
+
+**How it showed.** Six replicas, whose leader was put back to a snapshot with no signal, which six are promised to survive. Four had committed its first entry 257, and it gave two others a second one. At the next election, one of those two applied the second entry.
+
+**The cause.** The Raft library lets a request for a vote, and a refusal, tell the sender's commit by term and index. Each such message named the *last* entry of its sender's log, with its checksum. That entry was 258, which the receiver lacked, so nothing was compared, and the commit was matched by term and index alone.
+
+**The fix.** A commit from an election counts only if the receiver has the named entry, and that is at or above the commit. A refusal names its commit, so a candidate that is behind still learns of it. `models/told_commit.pml` has both rules. Deleting the library's shortcut was simpler, but it is what lets voters learn of a change of members whose leader has gone.
+
+A report of a recovery commits a change of members in the same way. It now does so only if the receiver's entry there is such a change.
+
+**The tests.** `an_election_commits_only_an_entry…` and `a_report_of_a_change_of_members_commits_no_other…`. The seed passes.
+
+**The cost.** None on a transfer's path. A voter no longer learns a commit from a candidate whose log it does not have.
+
+**What is left.** If the first and the second entry are two different changes of members, a report can still commit the wrong one. No seed has shown that. A report would need the checksum of its change.
