@@ -484,7 +484,7 @@ impl<D: Disk> Engine<D> {
                 self.groups.iter().for_each(|group| group.announce_again(lane, peer));
             }
             self.front.keep_in_touch(lane);
-            lane.order.ask_the_unaware(&lane.turn, &mut lane.peers);
+            lane.order.tick(&lane.turn, &mut lane.peers);
             let reads = self.paging.oldest().into_iter().chain(self.bulk.oldest_at_disk());
             reads.for_each(|(since, group)| {
                 lane.replication.probe_disk(&mut lane.turn, since, group)

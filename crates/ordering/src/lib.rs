@@ -8,6 +8,7 @@ mod gate;
 mod haste;
 mod leap;
 mod proved;
+mod setback;
 mod third_clock;
 
 use meridian_links::Peers;
@@ -77,6 +78,9 @@ impl TimeOrder {
         });
         self.third_clock.watch(reading);
         self.proved.watch(self.clock.ok(), reading.counter, peers.links.next_sequence());
+        if !self.has_other_machines {
+            self.proved.setback = None;
+        }
         let is_behind = self.clock.is_ok_and(|own| own.latest < self.proved.time());
         turn.counters.clock_behind += u64::from(is_behind && !self.is_behind);
         self.is_behind = is_behind;
@@ -86,6 +90,11 @@ impl TimeOrder {
         if self.clock.is_ok() {
             self.clock_well_at = turn.now;
         }
+    }
+
+    pub fn tick(&mut self, turn: &Turn, peers: &mut Peers) {
+        self.ask_the_unaware(turn, peers);
+        self.ask_about_setback(turn, peers);
     }
 
     /// What this turn's frames say of the time.
@@ -106,6 +115,9 @@ impl TimeOrder {
     pub fn hear_time(&mut self, turn: &Turn, peers: &Peers, from: Endpoint, header: &Header) {
         let Time { earliest, proved } = header.time;
         self.proved.raise(proved);
+        if self.proved.setback.is_some() {
+            self.hear_in_setback(turn, peers, from.node, header);
+        }
         if earliest == Timestamp::ZERO || !turn.is_other_machine(from.node) {
             return;
         }

@@ -10,6 +10,8 @@ use meridian_protocol::timing;
 use meridian_protocol::wire::Sequence;
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
+use crate::setback::Setback;
+
 /// How far a right clock and its counter can part over this span.
 fn drift(counted: Span) -> Span {
     Span::from_nanos(counted.as_nanos() / 1_000 + 1)
@@ -20,6 +22,7 @@ pub struct Proved {
     time: Timestamp,
     /// How far answers may have gone, if the clock has stayed below the proof.
     resumes_at: Timestamp,
+    pub(super) setback: Option<Setback>,
     /// The last reading that had a time, and its counter.
     last: Option<(Interval, Monotonic)>,
     /// This turn's.
@@ -48,7 +51,14 @@ impl Proved {
     /// No stamp is taken or witnessed while the clock is below this.
     #[inline]
     pub fn floor(&self) -> Timestamp {
-        self.time.max(self.resumes_at)
+        self.time
+            .max(self.resumes_at)
+            .max(self.setback.as_ref().map_or(Timestamp::ZERO, |it| it.floor))
+    }
+
+    /// This turn's, also if it is below the floor.
+    pub(super) fn reading(&self) -> Option<Interval> {
+        self.own
     }
 
     /// Takes each turn's reading, and the number of the next frame.
@@ -56,7 +66,14 @@ impl Proved {
         let (mut ran_on, mut is_steady) = (false, false);
         if let Some((own, (last, then))) = own.zip(self.last) {
             let moved = (counter - then).max(Span::ZERO);
-            ran_on = self.own.is_some() && last.earliest + moved - drift(moved) <= own.latest;
+            let has_fallen = own.latest < last.earliest + moved - drift(moved);
+            if has_fallen {
+                let earlier = self.setback.as_ref().map_or(Timestamp::ZERO, |it| it.floor);
+                let floor = earlier.max(last.latest + moved + drift(moved));
+                self.setback = Some(Setback::new(floor, next_frame));
+            }
+            self.setback.take_if(|it| own.latest >= it.floor);
+            ran_on = self.own.is_some() && !has_fallen;
             is_steady = ran_on && own.earliest - last.latest <= timing::LEAP_MAX;
             if own.earliest > last.latest + moved + drift(moved) {
                 // The masters have put the clock forward, so it was our counter that was behind.

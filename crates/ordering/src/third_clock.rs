@@ -78,8 +78,7 @@ impl TimeOrder {
         }
     }
 
-    /// For each tick.
-    pub fn ask_the_unaware(&mut self, turn: &Turn, peers: &mut Peers) {
+    pub(super) fn ask_the_unaware(&mut self, turn: &Turn, peers: &mut Peers) {
         let rule = &mut self.third_clock;
         if turn.now >= rule.ask_unaware_at {
             rule.ask_unaware_at = turn.now + timing::RESEND;

@@ -151,27 +151,57 @@ fn nodes_that_sleep_for_long_confirm_no_transfer_below_an_earlier_one() -> Resul
     Ok(())
 }
 
-/// As above, but every master lies by as much, which is beyond the assumptions.
+/// As above, but every master lies by as much, which is beyond the assumptions. Only the sleepers' counters show it.
 #[test]
-#[should_panic(expected = "below what was confirmed")]
-fn known_bug_masters_that_all_lie_alike_let_two_sleepers_stamp_too_low() {
-    let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, None).unwrap();
-    bank.world.run_for(ms(3_000)).unwrap();
-    bank.part(&[0, 1, 2, 3], &[4, 5], ms(60_000));
-    for node in [4, 5] {
-        bank.world.inject(Fault::Pause { node, length: ms(10_000) });
+fn masters_that_all_lie_alike_let_no_sleepers_stamp_too_low() -> Result<(), Violation> {
+    for (pause, lie) in [(10_000, 7_000), (10_000, 1_000), (4_000, 2_000), (30_000, 25_000)] {
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, None)?;
+        bank.world.run_for(ms(3_000))?;
+        bank.part(&[0, 1, 2, 3], &[4, 5], ms(120_000));
+        for node in [4, 5] {
+            bank.world.inject(Fault::Pause { node, length: ms(pause) });
+        }
+        bank.world.run_for(ms(pause - 500))?;
+        let said = bank.insist(0, &bank.payment_in(0))?;
+        // This changes no clock. It only keeps the world from objecting to their readings first.
+        bank.step_all_back(Span::ZERO);
+        let fault = Some(meridian_clock::Fault::Lie(meridian_clock::Lie::Offset(ms(-lie))));
+        for master in 0..5 {
+            bank.world.inject(Fault::Master { region: 0, master, fault, length: ms(20_000) });
+        }
+        bank.world.run_for(ms(600))?;
+        let told = bank.try_for(ms(20_000), 4, &bank.payment_in(4))?;
+        assert!(told.is_none_or(|it| it > said), "{told:?} is below what was confirmed at {said}");
+        bank.world.run_for(ms(20_000))?;
+        for node in [0, 4] {
+            assert!(
+                bank.insist(node, &bank.payment_in(node.into()))? > said,
+                "once the lie has ended"
+            );
+        }
     }
-    bank.world.run_for(ms(9_500)).unwrap();
-    let said = bank.insist(0, &bank.payment_in(0)).unwrap();
-    // This changes no clock. It only keeps the world from objecting to their readings first.
-    bank.step_all_back(Span::ZERO);
-    let fault = Some(meridian_clock::Fault::Lie(meridian_clock::Lie::Offset(ms(-7_000))));
-    for master in 0..5 {
-        bank.world.inject(Fault::Master { region: 0, master, fault, length: ms(60_000) });
+    Ok(())
+}
+
+/// To each of them it looks as if the masters had gone back. One right clock shows otherwise, and so does a majority.
+#[test]
+fn counters_that_jump_ahead_together_do_not_wait_for_that_time() -> Result<(), Violation> {
+    for (nodes, jumpers) in [(6, 2), (6, 6), (24, 24)] {
+        let mut bank = Bank::open(Shape { nodes, groups: 1, ..Shape::default() }, None)?;
+        bank.world.run_for(ms(3_000))?;
+        bank.step_all_back(Span::ZERO);
+        for node in 0..jumpers {
+            // So that no two prove that time past before their masters correct them.
+            bank.world.inject(Fault::Pause { node, length: ms(300) });
+        }
+        bank.world.run_for(ms(100))?;
+        (0..jumpers).for_each(|node| bank.world.inject(Fault::Jump { node, by: ms(3_600_000) }));
+        bank.world.run_for(ms(1_000))?;
+        for node in 0..nodes {
+            assert!(bank.tells_the_time(node)?, "node {node} of {nodes}");
+        }
     }
-    bank.world.run_for(ms(600)).unwrap();
-    let told = bank.insist_across_cut(4, &bank.payment_in(4)).unwrap();
-    assert!(told > said, "{} below what was confirmed", said - told);
+    Ok(())
 }
 
 /// Node 0 has no good time and a fast counter. Node 1 pauses briefly, and node 2 has no fault at all.
