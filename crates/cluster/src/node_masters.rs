@@ -1,4 +1,4 @@
-//! Masters that run inside the nodes, in each region for which the file lists none.
+//! Masters that run inside the nodes, in each region for which the file lists none, or too few that have no sources.
 //!
 //! Which nodes run one is part of the history, so all copies of the file agree on it. Each epoch starts or stops
 //! one master of a region at most, since only then do the quorums before and after share a master.
@@ -89,17 +89,25 @@ impl ClusterFile {
         Ok(())
     }
 
-    /// With so many, order rests on no source even while `liars` of them lie.
-    fn masters_wanted(&self) -> usize {
-        (3 * self.settings.liars as usize + 1).clamp(WANTED_MIN, WANTED_MAX)
+    /// Up to how many masters the region's nodes make up. With 3f+1, order rests on no source even while f of them lie.
+    fn masters_wanted(&self, region: u16) -> usize {
+        let enough = (3 * self.settings.liars as usize + 1).min(WANTED_MAX);
+        if self.has_masters_in_nodes(region) {
+            enough.max(WANTED_MIN)
+        } else if self.has_time_sources() {
+            0
+        } else {
+            enough
+        }
     }
 
     /// The node that should start a master next, if the region's active nodes have too few.
     pub(crate) fn vacancy(&self, region: u16, is_up: impl Fn(NodeId) -> bool) -> Option<NodeId> {
         let active = || self.active_nodes().filter(|it| it.1.region == region);
-        let taken =
-            BTreeSet::from_iter(active().filter(|it| it.1.runs_a_master()).map(|it| &it.1.machine));
-        let is_short = self.has_masters_in_nodes(region) && taken.len() < self.masters_wanted();
+        let listed = self.listed_masters().filter(|it| it.region == region).map(|it| &it.machine);
+        let in_nodes = active().filter(|it| it.1.runs_a_master()).map(|it| &it.1.machine);
+        let taken = BTreeSet::from_iter(listed.chain(in_nodes));
+        let is_short = taken.len() < self.masters_wanted(region);
         let is_free = |node: &Node| node.master_from.is_none() && !taken.contains(&node.machine);
         let in_its_zone = |node: &Node| {
             let zone = self.zone_of(node);
@@ -165,9 +173,10 @@ impl ClusterFile {
                 return Err(format!(
                     "the `master_from` and `master_until` of `{name}` have been edited"
                 ));
-            } else if self.has_masters_in_nodes(node.region) {
-                continue;
-            } else if from.is_some() || node.source.is_some() {
+            } else if !self.has_masters_in_nodes(node.region)
+                && from.is_none()
+                && node.source.is_some()
+            {
                 return Err(format!(
                     "region {} lists [[masters]], so its node `{name}` runs none and has no `source`",
                     node.region
@@ -194,7 +203,7 @@ impl ClusterFile {
     pub(crate) fn possible_masters(&self) -> impl Iterator<Item = Master> {
         let spare = self.active_nodes().map(|it| it.1);
         let spare =
-            spare.filter(|it| it.master_from.is_none() && self.has_masters_in_nodes(it.region));
+            spare.filter(|it| it.master_from.is_none() && self.masters_wanted(it.region) > 0);
         self.masters.iter().cloned().chain(spare.map(Node::master))
     }
 }

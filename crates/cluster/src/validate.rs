@@ -264,8 +264,10 @@ fn check_pins(cluster: &ClusterFile) -> Verdict {
 pub(crate) fn check_change_of_masters(old: &ClusterFile, new: &ClusterFile) -> Verdict {
     require!(old.id == new.id, "it belongs to cluster {}, not {}", new.id, old.id);
     for region in old.active_regions().into_iter().filter(|&it| !old.has_masters_in_nodes(it)) {
-        let [before, after] =
-            [old, new].map(|it| BTreeSet::from_iter(it.masters_to_ask(region).map(|it| &*it.name)));
+        let [before, after] = [old, new].map(|it| {
+            let listed = it.masters_to_ask(region).filter(|it| !it.is_in_node);
+            BTreeSet::from_iter(listed.map(|it| &*it.name))
+        });
         let changed = Vec::from_iter(before.symmetric_difference(&after).copied());
         require!(
             changed.len() <= 1,

@@ -24,6 +24,13 @@ pub fn state(cluster: &ClusterFile, answer: Option<&MasterStatus>) -> String {
     }
 }
 
+/// After an epoch that the masters go by.
+pub fn remind_of_separate_masters(cluster: &ClusterFile) {
+    if cluster.listed_masters().next().is_some() && !cluster.is_local() {
+        eprintln!("Separate masters take no epochs: `meridian invite` gives each the new file.");
+    }
+}
+
 /// The regions whose nodes have no time, or will have none once their samples have run out.
 pub fn lack_of_quorum(cluster: &ClusterFile, serves: impl Fn(&str) -> bool) -> Option<String> {
     let lacking = cluster.active_regions().into_iter().filter_map(|region| {

@@ -75,6 +75,7 @@ pub fn start_masters_for(file: &ClusterFile, liars: u32) -> Result<ClusterFile> 
         };
         file = canvass.publish_for(unless_overtaken, Quorum::Majority)?.0;
         eprintln!("Epoch {} {}.", file.epoch, step.describe());
+        masters::remind_of_separate_masters(&file);
         (steady_since, moved_at) = (Instant::now(), Instant::now());
     }
 }

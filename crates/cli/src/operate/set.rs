@@ -47,11 +47,7 @@ pub fn run(args: Args) -> Result<()> {
         if !missed.is_empty() {
             eprintln!("{} did not take it, and will fetch it from a peer.", missed.join(", "));
         }
-        if cluster.listed_masters().next().is_some() && !cluster.is_local() {
-            eprintln!(
-                "Separate masters take no epochs: `meridian invite` gives each the new file."
-            );
-        }
+        super::masters::remind_of_separate_masters(&cluster);
         if liars.is_some() {
             cluster = move_in_steps(&cluster)?;
         }
