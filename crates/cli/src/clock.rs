@@ -59,8 +59,8 @@ pub struct MasterArgs {
     /// later time, and the sources are behind that, timestamps can go back.
     #[arg(long)]
     release: bool,
-    /// Tell the running master that every region's sources have taken the steps which it has seen, and exit. If one
-    /// has not, timestamps can be out of order by that step.
+    /// Tell the running master that every region's sources have taken the steps which it has seen, and that the
+    /// masters which it does not hear are off. Then exit. If that is untrue, timestamps can be out of order by the steps.
     #[arg(long, conflicts_with = "release")]
     settle: bool,
     /// Listen beyond loopback although the cluster has no secrets.

@@ -1,7 +1,8 @@
 //! When a master may give its offset back, and what its cover must hold until then.
 //!
-//! Within one region a quorum keeps the masters together. Between regions nothing would, and a step may reach one
-//! of them any time later. Like offsets do not show that it has: a region may have been blind to it, or have copied
+//! Within its region it goes by what it measures: it leaves no master behind that could tell the time together with liars.
+//! `models/lead.pml` has that rule. Far samples are too wide for it, and a step may reach a region
+//! any time later. Like offsets do not show that it has: a region may have been blind to it, or have copied
 //! its offset from afar. So a master keeps each step in its `lags` until nothing else explains the other regions'
 //! offsets, and no offset shrinks before every region has cleared its own. Lags of a few milliseconds can seldom be
 //! ruled out, so they are excused, and every cover holds them instead. `models/late.pml` has these rules,
@@ -13,13 +14,14 @@ use super::Master;
 use super::lags::{EXCUSED_MAX, Lags, NO_LAG, Range, around, common, hull, negated, shifted};
 use super::peers::Region;
 use crate::agreement::agreed_by;
+use crate::estimate::{gap, is_narrow};
 use crate::message::Report;
 use crate::planted::Mistake;
 
 /// How fast an offset is given back.
 pub const ABSORB_PPM: i64 = 100;
 /// How much more of a step one master may have absorbed than another has lately reported.
-const LEAD_MAX: Span = Span::from_micros(300);
+pub(super) const LEAD_MAX: Span = Span::from_micros(300);
 /// Offsets that differ by no more than this and their masters' blindness may be of the same steps.
 const ALIKE: Span = LEAD_MAX.ppm(2_000_000);
 const FAR_MARGIN_MAX: Span = Span::from_millis(2);
@@ -35,9 +37,27 @@ impl Master {
         (width + LEAD_MAX).min(FAR_MARGIN_MAX).max(half + LEAD_MAX) * i64::from(has_far)
     }
 
-    /// The operator's word that the sources of all regions have taken the steps which this master has seen.
+    /// The operator's word that the sources of all regions have taken the steps which this master has seen,
+    /// and that the masters which it does not hear are down.
     pub fn settle(&mut self) {
         (self.source.lags, self.is_unsaved) = (Lags::default(), true);
+        self.take_the_silent_as_down();
+    }
+
+    /// If enough masters of our region keep up with us, the offsets at which our interval would hold theirs,
+    /// but for the [`LEAD_MAX`] that any two covers hold.
+    fn offsets_of_followers(&self, ours: &Region, now: Monotonic) -> Option<Range> {
+        let offset = self.source.offset;
+        let own = self.source.width(now).and(self.source.time(now))?.shifted(offset);
+        let is_behind = |it: Interval| {
+            gap(own, it).is_some_and(|by| by * offset.as_nanos().signum() > LEAD_MAX)
+        };
+        let times = ours.live().filter_map(|it| it.time);
+        let followers = Vec::from_iter(times.filter(|&it| is_narrow(it) && !is_behind(it)));
+        let needed = ours.quorums.absorb.saturating_sub(ours.stated_down).max(ours.quorums.time);
+        let theirs = agreed_by(needed, &followers)?;
+        let own = own.widened(LEAD_MAX);
+        Some((offset + (theirs.earliest - own.earliest), offset + (theirs.latest - own.latest)))
     }
 
     pub(super) fn absorb(&mut self, regions: &[Region], elapsed: Span, now: Monotonic) {
@@ -79,14 +99,15 @@ impl Master {
             self.source.compare(reports().filter(|it| is_alike(it)), ALIKE);
         }
         let mut most = elapsed.ppm(ABSORB_PPM);
-        self.is_absorbing =
-            is_agreed || regions.len() == 1 || self.planted.is(Mistake::AbsorbsAlone);
+        let may_absorb = is_agreed || regions.len() == 1 || self.planted.is(Mistake::AbsorbsAlone);
+        let followers = self.offsets_of_followers(&regions[0], now).filter(|_| may_absorb);
+        self.is_absorbing = followers.is_some();
         if regions.len() > 1 {
             let behind = offsets().map(|it| (it - offset) * offset.as_nanos().signum()).max();
             most = most.min(LEAD_MAX - behind.unwrap_or_default()).max(Span::ZERO);
         }
-        if self.is_absorbing {
-            self.source.absorb(most);
+        if let Some(followers) = followers {
+            self.source.absorb(most, followers);
         }
     }
 

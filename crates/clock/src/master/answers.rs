@@ -2,6 +2,7 @@
 
 use meridian_time::{Interval, Monotonic, Reminder, Span};
 
+use super::absorbing::LEAD_MAX;
 use super::{Master, SLEW_PPM, Stage, Status, UNSEEN_MAX};
 use crate::estimate::is_narrow;
 use crate::message::{Answer, Question, Report, Time, Witness};
@@ -97,7 +98,7 @@ impl Master {
                 .source
                 .cover(used_for, now)
                 .unwrap_or(peers)
-                .hull(across_offsets)
+                .hull(across_offsets.widened(LEAD_MAX.ppm(500_000)))
                 .widened(self.far_margin(now)),
             offset: self.source.offset,
             has_lost_source: self.faults.lost_reference.is_some()

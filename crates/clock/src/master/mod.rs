@@ -282,6 +282,9 @@ impl Master {
         // A proposal from before the step would undo its booking.
         self.proposal.take_if(|_| step.is_some());
         self.is_unsaved |= step.is_some();
+        if step.is_some() && self.source.is_stepping(now) {
+            self.links.iter_mut().for_each(|it| it.is_stated_down = false);
+        }
         if let Some((step, clock)) =
             step.zip(clock).filter(|_| self.planted.is(Mistake::FollowsSteps))
         {

@@ -1,6 +1,6 @@
 //! The other masters, of all regions: when each is asked, and what it last reported.
 
-use meridian_time::{Interval, Monotonic, Span};
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use super::source::UNSEEN_MAX;
 use super::{Master, NEAR, Peer, ask_status, is_near};
@@ -34,6 +34,8 @@ pub(super) struct Link {
     asked_since_near: u32,
     /// Whether it has then at once been far from that.
     has_leapt: bool,
+    /// Whether it has been silent since before an operator settled us, and our source has not stepped since.
+    pub is_stated_down: bool,
 }
 
 impl Link {
@@ -46,6 +48,7 @@ impl Link {
             heard: None,
             asked_since_near: u32::MAX,
             has_leapt: false,
+            is_stated_down: false,
         }
     }
 
@@ -78,6 +81,8 @@ impl Link {
 pub(super) struct Region {
     pub number: u16,
     pub size: usize,
+    /// How many of the silent ones are down, by an operator's word.
+    pub stated_down: usize,
     pub liars: usize,
     pub quorums: Quorums,
     /// Of those that have lately answered. In the master's own region its own is the last.
@@ -105,6 +110,19 @@ impl Region {
         agreed_by(self.quorums.time, &Vec::from_iter(self.live().filter_map(|it| it.time)))
     }
 
+    /// Where the middle of that time is, as far as the paths let us tell. Its ends may be two masters' clocks,
+    /// of which neither would ever miss it.
+    pub fn middle(&self) -> Option<Interval> {
+        let middle_of = |end: fn(Interval) -> Timestamp| {
+            let ends = self.live().filter_map(|it| it.time).map(|it| Interval::point(end(it)));
+            agreed_by(self.quorums.time, &Vec::from_iter(ends)).map(Interval::middle)
+        };
+        Some(Interval {
+            earliest: middle_of(|it| it.earliest)?,
+            latest: middle_of(|it| it.latest)?,
+        })
+    }
+
     pub fn offset(&self) -> Span {
         agreed_offset(self.live().map(|it| it.status.offset), self.liars)
     }
@@ -123,23 +141,49 @@ impl Region {
 
     /// Whether a quorum has clocks that ran on, and that are all still near each other.
     pub fn has_witnesses(&self) -> bool {
+        self.most_witnesses_of_one_time() >= self.quorums.time
+    }
+
+    fn most_witnesses_of_one_time(&self) -> usize {
         let witnesses = || self.reports.iter().filter_map(|it| it.witness);
         let times = || witnesses().map(|it| it.time.widened(NEAR.ppm(500_000)));
-        times().any(|a| times().filter(|b| b.contains(a.earliest)).count() >= self.quorums.time)
+        times().map(|a| times().filter(|b| b.contains(a.earliest)).count()).max().unwrap_or(0)
     }
 
+    /// Whether its witnesses differ, so that none is to be followed. A few could split the others evenly,
+    /// but are followed while too few masters are there to restart the time instead.
     pub fn has_parted(&self) -> bool {
-        self.count(|it| it.witness.is_some()) >= self.quorums.time && !self.has_witnesses()
+        let (all, alike) =
+            (self.count(|it| it.witness.is_some()), self.most_witnesses_of_one_time());
+        alike < all.min(self.quorums.time)
+            && (all >= self.quorums.time || self.is_enough_to_restart(&|it| it.is_quiet))
     }
 
+    /// An empty disk may be the one old disk. If a quorum has lost their disks, or all are there, nothing is gained by waiting.
+    pub fn is_enough_to_restart(&self, counts: &dyn Fn(&Report) -> bool) -> bool {
+        let served = self.count(|it| counts(it) && it.has_served);
+        self.count(counts).min(served + 1) >= self.quorums.restart
+            || self.count(|it| counts(it) && !it.has_served) >= self.quorums.time
+            || self.count(|it| counts(it) && it.is_trusted) >= self.quorums.time
+            || self.count(counts) == self.size
+    }
+
+    /// Whether no master can be serving unheard.
     pub fn is_all_heard(&self) -> bool {
-        self.reports.len() == self.size
+        self.reports.len() + self.stated_down == self.size
     }
 }
 
 impl Master {
     pub(super) fn region(&self) -> u16 {
         self.links[self.options.me].peer.region
+    }
+
+    pub(super) fn take_the_silent_as_down(&mut self) {
+        for (place, link) in self.links.iter_mut().enumerate() {
+            link.is_stated_down =
+                place != self.options.me && link.report(self.ticked, FRESH_FROM_AFAR).is_none();
+        }
     }
 
     /// Our own comes first.
@@ -154,7 +198,9 @@ impl Master {
             let mut reports: Vec<_> = links().filter_map(|it| it.report(now, fresh)).collect();
             reports.extend(is_ours.then(|| self.report(now)));
             let (size, liars) = (links().count(), self.options.liars);
-            Region { number, size, liars, quorums: self.planted.quorums(size, liars), reports }
+            let stated_down = links().filter(|it| it.is_stated_down).count();
+            let quorums = self.planted.quorums(size, liars);
+            Region { number, size, stated_down, liars, quorums, reports }
         };
         numbers.into_iter().map(region).collect()
     }
@@ -168,6 +214,7 @@ impl Master {
         let Answer { held, report, .. } = signed::decode(ANSWER, datagram, link.peer.key.as_ref())?;
         let trip = Trip { sent: link.requests.close(nonce)?, received, held };
         let report = report.ok_or(Reject::Malformed)?;
+        link.is_stated_down = false;
         let carry = |it| trip.carry(it, Drift::UNDER_MASTERS).map(|it| it.interval);
         for said in [report.time, report.wish, report.witness.map(|it| it.time)] {
             said.map(carry).transpose()?;

@@ -76,8 +76,8 @@ impl Master {
     /// A master whose source is lost or odd still has its disk. So it agrees to a restart that a quorum of its peers
     /// has agreed to, and stands behind their one proposal if that is above its floor. It sets no clock by that.
     fn second(&mut self, ours: &Region, now: Monotonic) {
-        let is_stuck =
-            matches!(self.stage, Stage::NoSource | Stage::NoQuorum) && self.proposal.is_none();
+        let is_stuck = matches!(self.stage, Stage::NoSource | Stage::SourcesStep | Stage::NoQuorum)
+            && self.proposal.is_none();
         self.seconded
             .take_if(|it| !is_stuck || !(Span::ZERO..PROPOSAL_KEPT).contains(&(now - it.at)));
         if !is_stuck || !self.options.has_source || ours.live().next().is_some() {
@@ -273,9 +273,9 @@ impl Master {
             return Err(Stage::NoQuorum);
         }
         let is_new = reports().all(|it| !it.has_served);
-        // A region that has lost all its disks looks new, until it hears another.
-        let is_alone = far.iter().all(|it| it.reports.len() < it.quorums.time);
-        if let Some(other) = far.first().filter(|_| is_new && is_alone && !self.is_released) {
+        // Time is founded once, and any region that is not heard may have done that.
+        let unheard = far.iter().find(|it| it.reports.len() < it.quorums.time);
+        if let Some(other) = unheard.filter(|_| is_new && !self.is_released) {
             return Err(Stage::TooFewToRestart { region: other.number });
         }
         if self.is_released || is_new {
@@ -293,7 +293,7 @@ impl Master {
             return Err(Stage::WaitsForRegion { region: region.number });
         }
         let lacking = |counts: &dyn Fn(&Report) -> bool| {
-            let region = regions().find(|it| !is_enough_to_restart(it, counts))?;
+            let region = regions().find(|it| !it.is_enough_to_restart(counts))?;
             Some(Stage::TooFewToRestart { region: region.number })
         };
         if let Some(stage) = lacking(&|it| it.is_quiet) {
@@ -370,15 +370,6 @@ impl Master {
         }
         Ok(proposal)
     }
-}
-
-/// An empty disk may be the one old disk. If a quorum has lost their disks, or all are there, nothing is gained by waiting.
-fn is_enough_to_restart(region: &Region, counts: &dyn Fn(&Report) -> bool) -> bool {
-    let served = region.count(|it| counts(it) && it.has_served);
-    region.count(counts).min(served + 1) >= region.quorums.restart
-        || region.count(|it| counts(it) && !it.has_served) >= region.quorums.time
-        || region.count(|it| counts(it) && it.is_trusted) >= region.quorums.time
-        || region.count(counts) == region.size
 }
 
 /// The highest time that is not above all honest ones. If they may all be lies, the lowest.

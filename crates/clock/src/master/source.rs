@@ -192,11 +192,12 @@ impl Source {
         }
     }
 
-    /// Gives up to `most` of the offset back.
-    pub fn absorb(&mut self, most: Span) {
+    /// Gives up to `most` of the offset back. Those that it allows for shrink too, but none in `kept` is dropped.
+    pub fn absorb(&mut self, most: Span, kept: Range) {
         let shrunk = |it: Span| it - it.clamp(most * -1, most);
-        (self.offset, self.others) =
-            (shrunk(self.offset), (shrunk(self.others.0), shrunk(self.others.1)));
+        let (below, above) = self.others;
+        self.offset = shrunk(self.offset);
+        self.others = (shrunk(below).min(below.max(kept.0)), shrunk(above).max(above.min(kept.1)));
     }
 
     pub fn is_stepping(&self, now: Monotonic) -> bool {

@@ -33,7 +33,7 @@ impl Master {
                     .inspect(|it| self.keep_with(it.0, ours, source));
                 source.middle() + self.source.offset
             }
-            None => quorum.filter(|&it| gap(it, clock).is_some()).unwrap_or(clock).middle(),
+            None => ours.middle().filter(|&it| gap(it, clock).is_some()).unwrap_or(clock).middle(),
         };
         self.line = line.steered(now, aim);
         let interval = self.interval(clock, now);

@@ -5,7 +5,11 @@
 //!
 //! `masters` has their hosts, which the ledger's world uses too, and `troubles` draws the faults.
 
+#[cfg(test)]
+mod converging;
 pub mod masters;
+#[cfg(test)]
+mod one_time_line;
 #[cfg(test)]
 mod series;
 #[cfg(test)]

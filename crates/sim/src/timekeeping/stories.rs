@@ -107,7 +107,7 @@ impl Run {
         self.masters.hosts[hosts].iter_mut().for_each(|it| it.source.steps.push((now, by)));
     }
 
-    fn reboot(&mut self, hosts: impl IntoIterator<Item = usize>) {
+    pub(super) fn reboot(&mut self, hosts: impl IntoIterator<Item = usize>) {
         for host in hosts {
             self.masters.reboot(host);
             self.masters.start(host);
@@ -126,11 +126,11 @@ impl Run {
         }
     }
 
-    fn settle(&mut self) {
-        self.masters.hosts.iter_mut().for_each(|it| it.logic.as_mut().unwrap().settle());
+    pub(super) fn settle(&mut self) {
+        self.masters.hosts.iter_mut().filter_map(|it| it.logic.as_mut()).for_each(|it| it.settle());
     }
 
-    fn offset(&self) -> Span {
+    pub(super) fn offset(&self) -> Span {
         self.read(0).expect("it serves").offset
     }
 
@@ -141,11 +141,11 @@ impl Run {
             .unwrap()
     }
 
-    fn stage(&self, host: usize) -> Stage {
+    pub(super) fn stage(&self, host: usize) -> Stage {
         self.masters.status(host).expect("it runs").stage
     }
 
-    fn assert_never_refused(&self) {
+    pub(super) fn assert_never_refused(&self) {
         assert!(self.longest_refusal <= LOOK * 2, "a node refused for {}", self.longest_refusal);
     }
 }

@@ -1,0 +1,130 @@
+//! Masters that have their quorums keep one time, or come back to one.
+
+use meridian_clock::{Fault, Lie};
+
+use super::stories::{Ending, begin_with};
+use super::*;
+
+#[test]
+fn an_even_number_of_masters_without_sources_stays_together() -> Ending {
+    for (masters, alive) in [(4, 4), (3, 2), (6, 6), (5, 4)] {
+        let mut run = begin_with(masters, 1, false, None)?;
+        let raw = run.masters.raw();
+        for (host, it) in run.masters.hosts.iter_mut().enumerate() {
+            it.oscillator.set_drift(raw, DRIFT_PPM_MAX * [1_000, -1_000][host % 2]);
+        }
+        (alive..masters).for_each(|it| run.masters.stop(it));
+        let ahead = |run: &Run| run.read(0).unwrap().interval.middle() - run.now();
+        let before = ahead(&run);
+        run.run_for(secs(300))?;
+        run.assert_never_refused();
+        let drifted = ahead(&run) - before;
+        assert!(drifted.abs() < secs(300).ppm(DRIFT_PPM_MAX), "they drifted by {drifted}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_step_that_reaches_half_of_the_live_masters_late_costs_no_pause() -> Ending {
+    for (masters, alive) in [(4, 4), (3, 2), (6, 6), (5, 4)] {
+        let mut run = begin_with(masters, 1, true, None)?;
+        (alive..masters).for_each(|it| run.masters.stop(it));
+        for hosts in [0..alive / 2, alive / 2..masters] {
+            run.step_sources(hosts, secs(-1));
+            run.run_for(secs(150))?;
+        }
+        run.reboot(alive..masters);
+        run.run_for(secs(100))?;
+        assert!(run.offset() < millis(995), "{}", run.offset());
+        run.assert_never_refused();
+    }
+    Ok(())
+}
+
+#[test]
+fn one_source_that_keeps_stepping_does_not_block_a_restart() -> Ending {
+    let mut run = begin_with(3, 1, true, None)?;
+    let now = run.now();
+    let steps = (0..40).map(|it| (now + secs(4 * it), millis([5, -5][it as usize % 2])));
+    run.masters.hosts[2].source.steps.extend(steps);
+    run.run_for(secs(6))?;
+    run.reboot(0..3);
+    run.run_for(secs(15))?;
+    run.recover_within(millis(100)).map(drop)
+}
+
+/// The step hides in the drift of master 0, and master 3 books it. The other two have the offset of one each.
+#[test]
+fn two_witnesses_that_differ_do_not_split_four_masters() -> Ending {
+    let mut run = begin_with(4, 1, true, None)?;
+    let raw = run.masters.raw();
+    run.masters.hosts.iter_mut().for_each(|it| it.oscillator.set_drift(raw, 0));
+    run.masters.reboot(2);
+    run.masters.hosts[0].paused_until = run.now() + secs(60);
+    run.run_for(secs(5))?;
+    run.step_sources(0..4, millis(10));
+    run.run_for(secs(5))?;
+    run.reboot([1]);
+    run.run_for(secs(50))?;
+    run.masters.start(2);
+    run.recover_within(secs(15)).map(drop)
+}
+
+#[test]
+fn time_resumes_once_all_masters_stop_lying() -> Ending {
+    for (masters, regions, by) in [(3, 1, -416), (5, 1, -7_000), (4, 1, 416), (3, 3, -416)] {
+        let mut run = begin_with(masters, regions, true, None)?;
+        // No clock is right while they lie.
+        let healed = run.now() + secs(40);
+        run.nodes.iter_mut().for_each(|it| it.broken_until = Some(healed));
+        (0..masters).for_each(|it| run.masters.inject(it, Fault::Lie(Lie::Offset(millis(by)))));
+        run.run_for(healed - run.now())?;
+        (0..masters).for_each(|it| run.masters.inject(it, Fault::Heal));
+        run.recover_within(secs(15))?;
+        run.run_for(secs(20))?;
+    }
+    Ok(())
+}
+
+impl Run {
+    /// All sources are 2 ms wide, and the regions 150 ms apart.
+    fn flap_sources(&mut self, hosts: std::ops::Range<usize>) -> Ending {
+        self.masters.layout.wan_delay = millis(75);
+        self.masters.hosts.iter_mut().for_each(|it| it.source.reach = (millis(1), millis(1)));
+        self.run_for(secs(20))?;
+        for by in [3, 67, -140, 70] {
+            self.step_sources(hosts.clone(), millis(by));
+            self.run_for(millis(1_500))?;
+        }
+        self.run_for(secs(15))
+    }
+}
+
+#[test]
+fn settling_narrows_the_covers_beside_a_dead_master() -> Ending {
+    let mut run = begin_with(3, 3, true, None)?;
+    run.masters.stop(8);
+    run.flap_sources(0..3)?;
+    assert!(run.widest_cover() > millis(60), "{}", run.widest_cover());
+    for host in 0..8 {
+        run.masters.hosts[host].logic.as_mut().unwrap().settle();
+        run.run_for(secs(3))?;
+    }
+    run.run_for(secs(30))?;
+    assert!(run.widest_cover() < millis(15), "{}", run.widest_cover());
+    run.masters.start(8);
+    run.run_for(secs(30))?;
+    assert!(run.widest_cover() < millis(15), "{}", run.widest_cover());
+    Ok(())
+}
+
+/// To the master that rebooted, master 0 may be the honest one, and master 2 a liar that hides a step.
+#[test]
+#[should_panic(expected = "the covers stay")]
+fn known_bug_a_reboot_spreads_the_doubts_of_one_flapping_source() {
+    let mut run = begin_with(3, 3, true, None).unwrap();
+    run.flap_sources(0..1).unwrap();
+    run.reboot([1]);
+    run.run_for(secs(60)).unwrap();
+    assert!(run.widest_cover() < millis(15), "the covers stay {} wide", run.widest_cover());
+}
