@@ -11,4 +11,4 @@ We first meant to let only the founding regions begin, or a majority of them. Bu
 
 **The cost.** A new cluster whose region is absent waits for it, or for `master --release`. Its nodes' census already waited for that region's masters.
 
-**The test.** `new_regions_that_hear_only_each_other_begin_no_time`, in `sim/src/timekeeping/one_time_line.rs`.
+**The test.** `new_regions_that_hear_only_each_other_begin_no_time`, in `sim/src/timekeeping/one_time_line.rs`. `models/founding.pml` has the rule.
