@@ -416,3 +416,38 @@ fn a_replacement_that_its_owners_group_has_lost_has_ended_the_old_hold_and_can_b
     assert_eq!(it.posted_and_held(), (1_000, 0));
     Ok(())
 }
+
+/// One read raises the floors of two groups, so the late Prepares of a payment and a refund get one timestamp.
+#[test]
+fn a_lost_refund_counts_although_a_surviving_payment_has_its_timestamp() -> Ending {
+    let mut ties = 0;
+    for seed in 1..=4 {
+        let shape = Shape { nodes: 12, groups: 4, ..Shape::default() };
+        let mut story = Story::begin_in(shape, seed, Options::default())?;
+        let [buyer, shop, fee, other] = [0, 1, 2, 3].map(|group| story.open(group, [1_000])[0]);
+        let paid = story.send(&[(buyer, -100), (shop, 90), (fee, 10)]);
+        assert_eq!(story.verdict(paid), Verdict::Confirmed);
+        let whole = refund(story.identity(paid), &[(buyer, 100), (shop, -90), (fee, -10)]);
+        story.wait(SECOND)?;
+
+        let [from, fees, others] = [1, 2, 3].map(|group| story.world.leader_of(group).unwrap());
+        [fees, others].into_iter().for_each(|to| story.delay(from, to, MOMENT * 8));
+        let kept = story.send(&[(shop, -1), (other, -1), (buyer, 2)]);
+        story.wait(MOMENT * 2)?;
+        let [first, second, survivor] = story.nodes(0);
+        story.stop(&[survivor]);
+        let lost = story.apply(shop, whole.clone());
+        story.wait(MOMENT * 3)?;
+        story.balances(&[fee, other]);
+        let [kept, lost] = [kept, lost].map(|call| story.reply(call));
+        ties += usize::from(kept == lost);
+        story.wait(SECOND)?;
+        story.stop(&[first, second]);
+        story.write_off(&[first, second])?;
+
+        let again = story.apply(shop, whole);
+        assert_ne!(story.verdict(again), Verdict::Confirmed, "the refunds exceed their original");
+    }
+    assert!(ties > 0, "no seed gave the two one timestamp");
+    Ok(())
+}

@@ -11,8 +11,8 @@
 use std::collections::BTreeMap;
 
 use meridian_links::Sent;
-use meridian_model::{GroupId, Outcome, Position, StatementLine, WalletId};
-use meridian_protocol::ports::Book;
+use meridian_model::{GroupId, Identity, Outcome, Position, StatementLine, WalletId};
+use meridian_protocol::ports::{Book, Tally, TallyRange};
 use meridian_protocol::sizes::OPEN_PREPARES_MAX;
 use meridian_protocol::wire::{
     AgreementMessage, ListedDraw, SharedCursor, SharedListing, SharedPage,
@@ -89,9 +89,8 @@ impl<B: Book> Leader<'_, B> {
         }
         let mut is_searching = false;
         for &ListedDraw { at, by, draw } in &page.draws {
-            // Every draw has a leg on its original's owner.
             let keeper = draw.original.owner;
-            if self.postings_at(keeper, at)?.is_empty() {
+            if !self.has_draw_at(draw.original, at)? {
                 self.has_no_open_prepare(at, |it| it.original() == Some(draw.original))
                     .then_some(())?;
                 let by = by.map(|identity| Position { timestamp: at, identity });
@@ -149,7 +148,30 @@ impl<B: Book> Leader<'_, B> {
         Some(tied.iter().any(|it| it.position == position && is_it(it)))
     }
 
-    /// The same above the transfer's timestamp. It is also None while the wallet's history is searched for it.
+    /// Every draw has a leg on its original's owner, but so may others at that timestamp. None if the book cannot be read now.
+    pub(super) fn has_draw_at(&self, original: Identity, at: Timestamp) -> Option<bool> {
+        let (book, late) = (&self.ledger.book, &self.ledger.state.agreement.posted_late);
+        for StatementLine { position, .. } in self.postings_at(original.owner, at)? {
+            // A leg that was posted late, or without its record, does not show what it was for.
+            let may_be_it = if late.contains(&(position.identity, at)) {
+                true
+            } else if position.identity.owner == original.owner {
+                let decision = book.decision(position.identity).ok()?;
+                let decision = decision.filter(|it| it.outcome == Outcome::confirmed(at));
+                decision.is_none_or(|it| it.transfer.original() == Some(original))
+            } else {
+                let draws = TallyRange::draws_by(book.find(original.owner)?, position);
+                let first = book.tallies(&draws, 1).ok()?.pop().and_then(|it| Tally::of(it.0));
+                matches!(first, Some(Tally::Draw { original: id, .. }) if id == original.id)
+            };
+            if may_be_it {
+                return Some(true);
+            }
+        }
+        Some(false)
+    }
+
+    /// As [`Self::has_posting`], above the transfer's timestamp. It is also None while the wallet's history is searched for it.
     pub(super) fn has_late_posting(
         &mut self,
         wallet: WalletId,

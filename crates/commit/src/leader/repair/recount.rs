@@ -128,9 +128,8 @@ impl<B: Book> Leader<'_, B> {
 
     /// None while that is not known.
     fn has_lost(&mut self, &Release { at, draw, ref by }: &Release) -> Option<bool> {
-        // Every draw has a leg on its original's owner.
         let hold = draw.original;
-        if !self.postings_at(hold.owner, at)?.is_empty() {
+        if self.has_draw_at(hold, at)? {
             return Some(false);
         }
         self.has_no_open_prepare(at, |it| it.original() == Some(hold)).then_some(())?;
