@@ -65,8 +65,8 @@ fn migrate_local_cluster(
     if let Some(name) = running(&cluster.path).keys().next() {
         bail!("{name} is running. Nothing was changed: run `meridian down --dir {folder}` first");
     }
-    let names = cluster.nodes.iter().map(|it| &*it.name);
-    migrate(cluster, &Vec::from_iter(names.chain(cluster.masters.iter().map(|it| &*it.name))))
+    // Masters have no data to migrate.
+    migrate(cluster, &Vec::from_iter(cluster.nodes.iter().map(|it| &*it.name)))
 }
 
 fn describe(Migrated { name, data_dir, was }: &Migrated) -> String {

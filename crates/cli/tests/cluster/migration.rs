@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use meridian_cluster::{ClusterFile, Restored};
+use meridian_cluster::{ClusterFile, LocalLayout, Restored};
 use meridian_fleet::{Fleet, Surveyor};
 
-use crate::harness::{BINARY, eventually};
+use crate::harness::{BINARY, Cluster, eventually, meridian, small};
 use crate::released::{Released, UNFINISHED};
 
 /// That file of each node that has replicas.
@@ -140,4 +140,12 @@ fn a_log_of_format_26_is_neither_trusted_nor_released_until_it_has_caught_up() {
     released.assert_whole();
     let records = in_folders(&released, "incomplete");
     eventually("the doubt has ended", || !records.iter().any(|it| it.exists()));
+}
+
+#[test]
+fn a_local_cluster_whose_nodes_run_its_masters_is_migrated() {
+    let mut cluster = Cluster::start_with(&LocalLayout { masters: 0, ..small() });
+    cluster.fleet.stop_all().unwrap();
+    let said = meridian(&format!("migrate --dir {}", cluster.folder().display())).succeeds();
+    assert_eq!(said.matches("is up to date").count(), 3, "{said}");
 }
