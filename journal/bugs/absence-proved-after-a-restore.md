@@ -10,6 +10,8 @@
 
 Starting the new cluster above the old one's time would also mend it. But that cannot be taken back, and a restore is the one way out of a time that was raised by mistake.
 
+A tester then restored the new cluster again before its first seal, and the lead was gone. So a backup starts from the lead in its own cluster's `[restored]`.
+
 **The tests.** `no_absence_is_proved_for_a_time_that_the_former_cluster…` and `after_a_restore_the_doubt_covers…`.
 
 **The cost.** The head has eight more bytes, so 0.5.0 cannot read it.

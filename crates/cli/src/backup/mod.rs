@@ -207,8 +207,9 @@ fn back_up(args: Args) -> Result<()> {
     };
     block_on(async {
         let client = Client::new(&cluster, Options { role: Role::Auditor, ..Options::default() })?;
-        let source =
-            Cluster { sharding: cluster.sharding(), id: cluster.id, client, lead_nanos: 0.into() };
+        // A chain of seals may pass over this cluster, from the one before it to the one after.
+        let lead_nanos = cluster.restored.as_ref().map_or(0, |it| it.ahead_nanos).into();
+        let source = Cluster { sharding: cluster.sharding(), id: cluster.id, client, lead_nanos };
         if !args.follow {
             report(Writer::new(&repository, &source).catch_up().await?.at)?;
             if let Some(age) = args.prune {

@@ -136,6 +136,11 @@ fn assert_doubt_covers_a_lost_payment(is_backed_up_after_the_leap: bool) {
     let new = restore(office.path("backup").as_ref(), &format!("--at {before}"));
     let doubt_until = nanos(&office.seal(&new, "").json()["doubt_until"]);
     assert!(doubt_until >= lost, "the doubt ends below a confirmed payment");
+
+    new.run(&format!("backup --to {}", office.path("next"))).succeeds();
+    drop(new);
+    let third = restore(office.path("next").as_ref(), "");
+    assert!(nanos(&Office::new().seal(&third, "").json()["doubt_until"]) >= lost);
 }
 
 #[test]
