@@ -144,7 +144,9 @@ fn a_log_of_format_26_is_neither_trusted_nor_released_until_it_has_caught_up() {
 
 #[test]
 fn a_local_cluster_whose_nodes_run_its_masters_is_migrated() {
-    let mut cluster = Cluster::start_with(&LocalLayout { masters: 0, ..small() });
+    let mut layout = LocalLayout { masters: 0, ..small() };
+    layout.shape.settings.liars = 1;
+    let mut cluster = Cluster::start_with(&layout);
     cluster.fleet.stop_all().unwrap();
     let said = meridian(&format!("migrate --dir {}", cluster.folder().display())).succeeds();
     assert_eq!(said.matches("is up to date").count(), 3, "{said}");
