@@ -20,6 +20,8 @@ pub struct Context<'a> {
     pub order: &'a TimeOrder,
     /// What the lane's books have yet to save.
     pub unsaved_bytes: u64,
+    /// The memory that this takes.
+    pub history_bytes: u64,
     /// How long the lane's oldest write has waited for the disk.
     pub disk_wait: Span,
     /// Where a page goes once the safe time has reached it.

@@ -24,6 +24,8 @@ pub struct Lane {
     pub replication: Replication,
     /// What the books have yet to save. When it grows far past its limit, leaders take no new work.
     pub unsaved_bytes: u64,
+    /// The memory that this takes. It rises as entries are applied, and falls only at a tick.
+    pub history_bytes: u64,
     /// The groups whose replica here was damaged, and which are not yet whole again.
     pub quarantined: BTreeMap<GroupId, Quarantined>,
     /// Pages that the safe time has just reached, on their way from their leaders to the bulk reads.
@@ -41,6 +43,7 @@ impl Lane {
             order: TimeOrder::default(),
             replication: Replication::default(),
             unsaved_bytes: 0,
+            history_bytes: 0,
             safe_scans: vec![],
             replies: Replies::default(),
             quarantined: BTreeMap::new(),
@@ -76,10 +79,18 @@ impl Lane {
 
     #[inline]
     pub fn for_leader(&mut self) -> meridian_commit::Context<'_> {
-        let (unsaved_bytes, disk_wait) =
-            (self.unsaved_bytes, self.replication.disk_wait(&self.turn));
+        let disk_wait = self.replication.disk_wait(&self.turn);
+        let Self { unsaved_bytes, history_bytes, .. } = *self;
         let Self { turn, peers, order, safe_scans, .. } = self;
-        meridian_commit::Context { turn, peers, order, unsaved_bytes, disk_wait, safe_scans }
+        meridian_commit::Context {
+            turn,
+            peers,
+            order,
+            unsaved_bytes,
+            history_bytes,
+            disk_wait,
+            safe_scans,
+        }
     }
 
     #[inline]

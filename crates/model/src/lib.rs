@@ -12,6 +12,7 @@ mod format;
 pub mod limits;
 mod lost;
 mod memo;
+pub mod memory;
 mod names;
 mod operation;
 pub mod packing;

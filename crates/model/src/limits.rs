@@ -33,11 +33,12 @@ pub enum Limit {
     ReaderTime,
     Wallets,
     WideTransfers,
+    HoldsAndTerms,
 }
 
 impl Limit {
     /// In the order of their discriminants, each with its name and what it tells the caller.
-    pub const ALL: [(Self, &str, &str); 16] = [
+    pub const ALL: [(Self, &str, &str); 17] = [
         (Self::Strangers, "strangers", "too many connections have shown no credential"),
         (Self::StrangerTime, "stranger_time", "the connection showed no credential in time"),
         (Self::StrangerBytes, "stranger_bytes", "too much was sent without a credential"),
@@ -57,6 +58,11 @@ impl Limit {
             Self::WideTransfers,
             "wide_transfers",
             "the token has sent too many transfers of many legs",
+        ),
+        (
+            Self::HoldsAndTerms,
+            "holds_and_terms",
+            "open holds and changed terms fill a shard's share of the nodes' memory",
         ),
     ];
 
@@ -417,22 +423,6 @@ pub const BULK_WAITING_WALLETS: usize = 1 << 16;
 pub const BULK_DISK_READS: usize = 32;
 const _: () = assert!(BULK_WAITING_WALLETS > 2 * READ_WALLETS_MAX);
 const _: () = assert!(BULK_WALLETS >= SMALL_READ_WALLETS);
-
-// Wallets, which stay in the memory of every replica for good.
-
-/// A wallet's row, and its share of an index that has just been split.
-const WALLET_BYTES: u64 = 56;
-/// What a node needs whatever it holds.
-const BASE_BYTES: u64 = 1 << 30;
-
-/// How many wallets a node with this much memory takes. A quarter of the rest is left for history
-/// that is not saved yet, for filters and for callers.
-pub const fn wallets_within(memory_bytes: u64) -> u64 {
-    let base = if memory_bytes / 2 < BASE_BYTES { memory_bytes / 2 } else { BASE_BYTES };
-    (memory_bytes - base) / 4 * 3 / WALLET_BYTES
-}
-
-const _: () = assert!(wallets_within(4 << 30) > 42_000_000);
 
 #[test]
 fn runs_that_hold_all_they_may_leave_descriptors_for_the_log_and_the_peers() {

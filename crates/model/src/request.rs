@@ -468,6 +468,7 @@ pub enum Invalid {
     FutureTimestamp { timestamp: Timestamp },
     #[error("the request names too many wallets, or wallets of the wrong shard")]
     Oversized,
+    /// A group also logs and tells this for a hold or a change of terms, whose caller gets a refusal.
     #[error(
         "the wallets would not fit in the nodes' memory, which has room for about {wallets_max} in \
          all; check the range, or add memory or nodes"

@@ -10,7 +10,8 @@ use std::{io, thread};
 
 use anyhow::{Context, Error, Result};
 use meridian_cluster::ClusterFile;
-use meridian_engine::{Disk, LogBatch, LogWrite, RestoredGroup};
+use meridian_engine::{Book as _, Disk, LogBatch, LogWrite, RestoredGroup};
+use meridian_model::memory::Budget;
 use meridian_model::{GroupId, NodeId};
 use meridian_store::{Book, Job, Options, Store};
 use meridian_time::Timestamp;
@@ -18,9 +19,9 @@ use meridian_time::Timestamp;
 use crate::folder;
 use crate::past::PastFile;
 
-/// Over all books. A row takes about 50 bytes, and as many again may be on their way to the disk.
-const UNSAVED_ROWS: usize = 16 << 20;
-const UNSAVED_ROWS_OF_A_BOOK: usize = 1 << 20;
+/// Over all books, if there is the memory. As many again may be on their way to the disk.
+const UNSAVED_BYTES: u64 = 1 << 30;
+const UNSAVED_BYTES_OF_A_BOOK: u64 = 64 << 20;
 /// A merge at the source can end a round of a copy, and the next round carries on from it.
 const COPY_ROUNDS: usize = 24;
 
@@ -36,8 +37,7 @@ pub struct GroupBuilder {
     pub group: RestoredGroup<Book>,
     /// The first has the book.
     stores: Vec<(NodeId, Store)>,
-    unsaved_rows: usize,
-    unsaved_rows_max: usize,
+    unsaved_bytes_max: u64,
 }
 
 /// What makes a finished book a replica on a node.
@@ -73,17 +73,13 @@ impl Founders {
             let stores: Vec<_> = placement.founders.iter().filter_map(at_hand).collect();
             if let Some((_, store)) = stores.first() {
                 let group = RestoredGroup::new(&topology, id, store.disk().reset(id));
-                builders.push(GroupBuilder {
-                    id,
-                    group,
-                    stores,
-                    unsaved_rows: 0,
-                    unsaved_rows_max: 0,
-                });
+                builders.push(GroupBuilder { id, group, stores, unsaved_bytes_max: 0 });
             }
         }
-        let share = UNSAVED_ROWS_OF_A_BOOK.min(UNSAVED_ROWS / builders.len().max(1));
-        builders.iter_mut().for_each(|builder| builder.unsaved_rows_max = share);
+        let budget = Budget::of(crate::host::memory_bytes(1), Some(0));
+        let all = UNSAVED_BYTES.min(budget.history_bytes / 2);
+        let share = UNSAVED_BYTES_OF_A_BOOK.min(all / builders.len().max(1) as u64);
+        builders.iter_mut().for_each(|builder| builder.unsaved_bytes_max = share);
         builders
     }
 
@@ -106,13 +102,11 @@ impl Founders {
 }
 
 impl GroupBuilder {
-    /// Call it after about so many postings, decisions and wallets have been applied.
-    pub fn count_rows(&mut self, rows: usize) -> Result<()> {
-        self.unsaved_rows += rows;
-        if self.unsaved_rows >= self.unsaved_rows_max {
+    /// Due after every few events.
+    pub fn save_if_full(&mut self) -> Result<()> {
+        if self.group.book().unsaved_bytes() >= self.unsaved_bytes_max {
             self.wait_until_saved()?;
             self.group.checkpoint();
-            self.unsaved_rows = 0;
         }
         Ok(())
     }

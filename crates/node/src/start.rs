@@ -11,6 +11,7 @@ use bytes::Bytes;
 use meridian_backup::Location;
 use meridian_cluster::{Address, ClusterFile};
 use meridian_engine::{Config, Engine, Limits, Stored};
+use meridian_model::memory::Budget;
 use meridian_model::{Endpoint, GroupId, Topology, limits};
 use meridian_store::{Book, Disk, Store};
 use meridian_timekeeper::{NodeTime, generation};
@@ -32,8 +33,7 @@ use crate::{
     spread,
 };
 
-/// Over all lanes: the log kept for replicas that fall behind, and the log to replay at a restart.
-const RETAINED_BYTES: u64 = 2 << 30;
+/// Over all lanes: the most that a restart replays.
 const UNSAVED_BYTES: u64 = 512 << 20;
 
 /// Gives a founder of a new cluster its replicas. It must never be done twice for a node: one that
@@ -76,13 +76,13 @@ pub fn run(
     generation::watch(&cluster, name)?;
     // The folder before the ports: it has the clearer message for a node that is already running.
     let folder = cluster.locate(&entry.data_dir);
-    let limits = limits(entry.lanes, meridian_store::log_bytes_within(&folder));
-    let log_bytes = u64::from(entry.lanes) * (limits.retained_bytes + limits.unsaved_bytes);
     let neighbours = cluster.active_nodes().filter(|(_, node)| node.api.host == entry.api.host);
-    let memory_bytes = crate::host::memory_bytes(neighbours.count());
+    let budget = Budget::of(crate::host::memory_bytes(neighbours.count()), options.filter_bytes);
+    let limits = limits(entry.lanes, meridian_store::log_bytes_within(&folder), budget);
+    let log_bytes = u64::from(entry.lanes) * (limits.retained_bytes + limits.unsaved_bytes);
     let store_options = meridian_store::Options {
         log_bytes,
-        filter_bytes: options.filter_bytes.unwrap_or((memory_bytes / 8).min(1 << 30)),
+        filter_bytes: budget.filter_bytes,
         // The transport paces copies.
         copy_bytes_per_second: u64::MAX,
         ..Default::default()
@@ -134,7 +134,6 @@ pub fn run(
         Inbound { lanes: lanes.clone(), store: store.clone() },
     )?;
     tracing::info!(name, api = %entry.api, http = %entry.http, replicas = stored.len(), "started");
-    let wallets_max = limits::wallets_within(memory_bytes);
     let cluster = ArcSwap::from_pointee(cluster);
     let newest_file = Keeper::start(folder.clone())?;
     newest_file.keep(cluster.load_full());
@@ -158,7 +157,7 @@ pub fn run(
         access,
         keys,
         ports,
-        wallets_max,
+        wallets_max: budget.wallets,
         is_leaving: false.into(),
         exits: Default::default(),
         following: ().into(),
@@ -199,13 +198,16 @@ fn record_any_restore(store: Store) {
     });
 }
 
-/// On a small disk, the two share `log_bytes_max` in the same proportion.
-fn limits(lanes: u16, log_bytes_max: u64) -> Limits {
+/// On a small disk, the log that is kept and that which is unsaved share `log_bytes_max`.
+fn limits(lanes: u16, log_bytes_max: u64, budget: Budget) -> Limits {
     let (lanes, most) = (u64::from(lanes), Limits::default());
+    let retained = budget.retained_log_bytes.min(log_bytes_max / 5 * 4);
+    let unsaved = UNSAVED_BYTES.min(budget.history_bytes / 4).min(log_bytes_max / 5);
     Limits {
-        retained_bytes: most.retained_bytes.min(RETAINED_BYTES.min(log_bytes_max / 5 * 4) / lanes),
+        retained_bytes: most.retained_bytes.min(retained / lanes),
         retained_bytes_in_step: most.retained_bytes_in_step / lanes,
-        unsaved_bytes: most.unsaved_bytes.min(UNSAVED_BYTES.min(log_bytes_max / 5) / lanes),
+        unsaved_bytes: most.unsaved_bytes.min(unsaved / lanes),
+        history_bytes: budget.history_bytes / lanes,
         ..most
     }
 }

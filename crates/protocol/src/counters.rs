@@ -1,3 +1,4 @@
+use meridian_model::limits::Limit;
 use meridian_model::{Overload, Refusal};
 
 /// Each counter needs a doc comment of one line, which is its help text in `/metrics`.
@@ -72,6 +73,8 @@ counters! {
     refused_disk_full
     /// Captures, voids and refunds that were refused because their originals had too many legs.
     refused_wide_draws
+    /// Holds and changes of terms that were refused because a group had no memory for them.
+    refused_holds_and_terms
 
     // Work and latency.
     /// Batches of requests that the lanes started.
@@ -290,6 +293,8 @@ counters! {
     leads_dropped
     /// Appends dropped because this node's store was too far behind.
     appends_refused
+    /// Times that a replica stopped applying its log until checkpoints had freed memory.
+    applying_paused
     /// Appends not sent because they could fill their receiver's disk.
     appends_withheld
     /// Committed entries applied before this node's disk had them.
@@ -383,6 +388,7 @@ impl Counters {
             Refusal::BehindCaller { .. } => &mut self.refused_behind_caller,
             Refusal::Unavailable => &mut self.refused_unavailable,
             Refusal::DiskFull => &mut self.refused_disk_full,
+            Refusal::OverLimit(Limit::HoldsAndTerms) => &mut self.refused_holds_and_terms,
             // The node applies the other limits before the engine.
             Refusal::OverLimit(_) => &mut self.refused_wide_draws,
         }

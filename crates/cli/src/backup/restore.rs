@@ -282,11 +282,12 @@ async fn replay(
 }
 
 fn apply(piece: &Piece<Routes>, builder: &mut GroupBuilder) -> Result<()> {
-    let Some(Route { offsets, rows, .. }) = piece.index.get(builder.id as usize) else {
+    let Some(Route { offsets, .. }) = piece.index.get(builder.id as usize) else {
         return Ok(());
     };
-    let (group, mut records) = (&mut builder.group, Vec::with_capacity(RECORDS_AT_ONCE));
+    let mut records = Vec::with_capacity(RECORDS_AT_ONCE);
     for offsets in offsets.chunks(RECORDS_AT_ONCE) {
+        let group = &mut builder.group;
         records.extend(offsets.iter().map(|&offset| piece.record(offset)));
         for step in 0..2 {
             for record in &records {
@@ -306,6 +307,7 @@ fn apply(piece: &Piece<Routes>, builder: &mut GroupBuilder) -> Result<()> {
             }
         });
         applied.map_err(Error::msg).context("the backup does not make a ledger")?;
+        builder.save_if_full()?;
     }
-    builder.count_rows(*rows)
+    Ok(())
 }

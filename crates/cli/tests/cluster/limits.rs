@@ -54,7 +54,7 @@ impl Confined {
         node
     }
 
-    fn is_running(&mut self) -> bool {
+    pub fn is_running(&mut self) -> bool {
         self.0.try_wait().unwrap().is_none()
     }
 }
@@ -418,7 +418,7 @@ fn wallets_that_the_smallest_node_has_no_memory_for_are_refused() {
     assert_eq!(wallets(), 2);
 
     // Each of these would fit by itself, and any number of them on the other two nodes.
-    let most = limits::wallets_within(MEMORY);
+    let most = meridian_model::memory::wallets_within(MEMORY);
     let refused = (0..8).find_map(|n| open(n * most / 4 + 1..=(n + 1) * most / 4).err());
     assert!(matches!(refused, Some(Error::Invalid(Invalid::LedgerFull { .. }))), "{refused:?}");
     assert!((most * 3 / 4..=most).contains(&wallets()));

@@ -47,6 +47,7 @@ mod marks;
 mod masters;
 mod measuring;
 mod memory;
+mod memory_budget;
 mod migration;
 mod misleading;
 mod missed_epochs;

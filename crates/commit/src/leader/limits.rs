@@ -18,7 +18,10 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn is_beyond(&mut self, times_the_limit: u64, unsaved_bytes: u64) -> bool {
-        let full = unsaved_bytes > times_the_limit * 3 * self.lane.turn.config.limits.unsaved_bytes
+        let limits = &self.lane.turn.config.limits;
+        // Both stop before the lane's other replicas must.
+        let full = unsaved_bytes > times_the_limit * 3 * limits.unsaved_bytes
+            || self.lane.history_bytes > limits.history_bytes / 8 * (5 + times_the_limit)
             || self.room(times_the_limit) == 0;
         self.lane.turn.counters.congested += u64::from(full);
         full || self.ledger.state.breach.is_some()
@@ -46,11 +49,16 @@ impl<B: Book> Leader<'_, B> {
             .saturating_sub(underway)
     }
 
+    /// Of the records that are not applied yet, and the Prepares that are open.
+    #[inline]
+    pub(super) fn unfinished_bytes(&self) -> usize {
+        let unapplied = self.leadership.batch.len() + self.leadership.unapplied_bytes;
+        unapplied + self.ledger.state.prepared.bytes()
+    }
+
     #[inline]
     pub(super) fn has_too_much_unfinished(&mut self, times_the_limit: usize) -> bool {
-        let unapplied = self.leadership.batch.len() + self.leadership.unapplied_bytes;
-        let full = unapplied + self.ledger.state.prepared.bytes()
-            >= times_the_limit * UNFINISHED_BYTES_MAX;
+        let full = self.unfinished_bytes() >= times_the_limit * UNFINISHED_BYTES_MAX;
         self.lane.turn.counters.congested += u64::from(full);
         full
     }

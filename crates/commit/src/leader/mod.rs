@@ -17,6 +17,7 @@ mod flips;
 mod hashing;
 mod legs;
 mod limits;
+mod memory;
 mod opening;
 mod outbox;
 mod participant;
@@ -123,6 +124,7 @@ pub struct Leadership {
     pub is_saved_enough: bool,
     /// New transfers and openings are rejected.
     pub lacks_disk_room: bool,
+    memory_share: Option<memory::Share>,
     /// Records not yet proposed. Unless something waits for one, they ride on the next that is.
     batch: Draft,
     batch_awaited: bool,
@@ -176,6 +178,7 @@ impl Leadership {
             most_under_way: 0,
             is_saved_enough: true,
             lacks_disk_room: false,
+            memory_share: None,
             batch: Draft::default(),
             batch_awaited: false,
             batches_proposed: 0,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use meridian_model::{Invalid, NamedWallet, OPEN_WALLETS_MAX, Terms, WalletId};
 use meridian_protocol::Caller;
-use meridian_protocol::ports::{Book, Config, Slot, Unreadable};
+use meridian_protocol::ports::{Book, Slot, Unreadable};
 use meridian_protocol::wire::Answer;
 use meridian_time::Timestamp;
 
@@ -35,8 +35,9 @@ impl Openings {
         self.0.pop_front();
     }
 
-    fn new_wallets(&self) -> usize {
-        self.0.iter().filter(|it| !it.is_rejected).map(|it| it.wallets.len()).sum()
+    /// How many wallets each will open.
+    pub fn sizes(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().filter(|it| !it.is_rejected).map(|it| it.wallets.len())
     }
 
     fn are_full(&self) -> bool {
@@ -58,26 +59,12 @@ impl Openings {
 }
 
 impl<B: Book> Leader<'_, B> {
-    /// An opening is replayed at every start, so one that a replica has no memory for would stop its
-    /// node for good. Each group keeps to its shards' part of the smallest node that should hold it.
     fn check_room_for(&self, new: usize) -> Result<(), Invalid> {
-        if self.leadership.lacks_disk_room && new > 0 {
-            return Err(Invalid::DiskFull);
+        match new {
+            0 => Ok(()),
+            _ if self.leadership.lacks_disk_room => Err(Invalid::DiskFull),
+            _ => self.check_memory_for_wallets(new),
         }
-        let (Config { me, topology, limits, .. }, group) =
-            (&self.lane.turn.config, self.ledger.group);
-        let wanted = topology.placement[group as usize].wanted.iter();
-        let peers = wanted.filter_map(|node| Some((*node, *self.lane.peers.wallets_of.get(node)?)));
-        let wallets_max = peers
-            .fold(topology.wallets_max(me.node, limits.wallets), |least, peer| {
-                least.min(topology.wallets_max(peer.0, peer.1))
-            });
-        let share = topology.share_of(group, wallets_max);
-        let proposed = self.leadership.openings.new_wallets();
-        let total = u64::from(self.ledger.book.wallets()) + (proposed + new) as u64;
-        // Slots have 32 bits.
-        let fits = new == 0 || total <= share.min(u64::from(u32::MAX / 2));
-        if fits { Ok(()) } else { Err(Invalid::LedgerFull { wallets_max }) }
     }
 
     /// Why the wallet that is in this slot is not the one that is asked for.

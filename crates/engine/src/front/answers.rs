@@ -117,6 +117,11 @@ impl Front {
                 Reply::Failed(Refusal::Unavailable.into())
             }
             Answer::Invalid(Invalid::DiskFull) => Reply::Failed(Refusal::DiskFull.into()),
+            Answer::Invalid(Invalid::LedgerFull { .. })
+                if matches!(call.request, Request::Transfer(_)) =>
+            {
+                Reply::Failed(Refusal::OverLimit(Limit::HoldsAndTerms).into())
+            }
             Answer::Invalid(Invalid::OverLimit) => {
                 Reply::Failed(Refusal::OverLimit(Limit::WideTransfers).into())
             }

@@ -20,7 +20,9 @@ use crate::lane::Lane;
 #[derive(Default)]
 pub struct Checkpoints {
     /// The log applied since the newest checkpoint began.
-    pub unsaved_bytes: u64,
+    pub log_bytes: u64,
+    /// How much of the memory that this has taken the lane knows of.
+    pub counted_bytes: u64,
     /// One is to begin however little there is to save.
     pub is_due: bool,
     saving: Option<Saving>,
@@ -33,12 +35,18 @@ impl Checkpoints {
     pub fn has_saved(&self, index: u64) -> bool {
         self.saved_index >= index
     }
+
+    /// The memory of what is being saved.
+    pub fn frozen_bytes(&self) -> u64 {
+        self.saving.as_ref().map_or(0, |it| it.memory_bytes)
+    }
 }
 
 struct Saving {
     state: Arc<[u8]>,
     index: u64,
     bytes: u64,
+    memory_bytes: u64,
     history: u64,
     since: Monotonic,
 }
@@ -103,10 +111,17 @@ impl<B: Book> Group<B> {
         Some(group)
     }
 
-    /// The bytes that a checkpoint could start on now, and those that one is busy with.
+    /// A damaged book is never saved, so to count it would stop the lane's others.
+    #[inline]
+    pub(super) fn memtable_bytes(&self) -> u64 {
+        if self.damage.is_none() { self.ledger.book.unsaved_bytes() } else { 0 }
+    }
+
+    /// The bytes that a checkpoint could start on now, and those that one is busy with. A posting can
+    /// take twenty times as many in memory as in the log, and an attempt that was aborted takes none.
     pub fn unsaved_bytes(&self) -> (u64, u64) {
-        let Checkpoints { unsaved_bytes, saving, .. } = &self.checkpoints;
-        saving.as_ref().map_or((*unsaved_bytes, 0), |saving| (0, saving.bytes + unsaved_bytes))
+        let bytes = self.checkpoints.log_bytes.max(self.memtable_bytes());
+        self.checkpoints.saving.as_ref().map_or((bytes, 0), |saving| (0, saving.bytes + bytes))
     }
 
     /// The age of the checkpoint that is under way.
@@ -133,12 +148,14 @@ impl<B: Book> Group<B> {
         if self.ledger.book.saved().is_some_and(|saved| saved == state) {
             return;
         }
+        let (bytes, memory_bytes) = (self.unsaved_bytes().0, self.memtable_bytes());
         self.ledger.book.checkpoint(state.clone());
-        let bytes = std::mem::take(&mut self.checkpoints.unsaved_bytes);
+        (self.checkpoints.log_bytes, self.checkpoints.counted_bytes) = (0, 0);
         let earlier = self.checkpoints.saving.replace(Saving {
             state,
             index: base.applied.index,
             bytes,
+            memory_bytes,
             history: self.ledger.state.digests.history,
             since: now,
         });

@@ -8,6 +8,7 @@ mod checking;
 mod checkpoints;
 mod comparing;
 mod copying;
+mod memory;
 mod mending;
 mod quarantine;
 mod room;
@@ -41,7 +42,7 @@ pub use set::Groups;
 
 /// Further lanes that ask who leads find out by asking again.
 const ASKERS_MAX: usize = 1_024;
-/// A record takes about this many more bytes in a book than packed in the log.
+/// A record takes about as long to replay as so many more bytes of the log.
 const UNPACKING: u64 = 32;
 
 pub struct Group<B> {
@@ -301,7 +302,9 @@ impl<B: Book> Group<B> {
     pub fn step(&mut self, lane: &mut Lane, message: raft::eraftpb::Message) {
         // To the leader this is a lost append: it goes on with the others, and sends it again.
         // Heartbeats and votes still pass, so a stuck store causes no election.
-        if !message.entries.is_empty() && lane.replication.books == StoreBacklog::Stuck {
+        let is_stuck =
+            lane.replication.books == StoreBacklog::Stuck || self.replica.is_applying_paused();
+        if !message.entries.is_empty() && is_stuck {
             lane.turn.counters.appends_refused += 1;
             return;
         }
@@ -431,13 +434,14 @@ impl<B: Book> Group<B> {
             self.stop_serving(lane, None);
             self.restarted_at = Some(self.replica.log_end());
         }
+        self.pause_if_out_of_memory(lane);
         if self.replica.has_ready() {
             for entry in self.replica.advance(&mut lane.for_replica()) {
-                self.checkpoints.unsaved_bytes += replica::cost(entry.data.len());
+                self.checkpoints.log_bytes += replica::cost(entry.data.len());
                 if self.replica.apply(&entry) && self.ledger.flaw().is_none() {
                     let closed = self.ledger.state.closed;
                     let first = self.ledger.state.prepared.next_number();
-                    self.checkpoints.unsaved_bytes += UNPACKING * self.ledger.apply(&entry.data);
+                    self.checkpoints.log_bytes += UNPACKING * self.ledger.apply(&entry.data);
                     if lane.turn.unpacks_at_random() {
                         self.ledger.unpack_all();
                     }
@@ -458,6 +462,7 @@ impl<B: Book> Group<B> {
                 }
             }
             self.replica.evict();
+            self.count_history(lane);
             lane.order.proved.raise(self.ledger.state.closed - timing::LOGGED_AHEAD_MAX);
             if self.check_for_damage(lane) {
                 self.tell_of_breach(lane);
@@ -546,7 +551,8 @@ impl<B: Book> Group<B> {
             return true;
         }
         let book = &self.ledger.book;
-        let size = || BookSize { wallets: book.wallets(), bytes: book.saved_bytes() };
+        let size =
+            || BookSize { wallets: book.footprint().as_wallets(), bytes: book.saved_bytes() };
         self.replica.prepare_relief(&mut lane.for_replica(), size);
         let have_all_history = |nodes: &[NodeId]| book.is_archive_kept_by(nodes);
         if let Some((change, replica)) =

@@ -14,7 +14,7 @@ impl<B: Book> Group<B> {
     /// that node's memory, as an opening must be, and fits on its disk: a node that runs out of either ends again at every start.
     /// A voter has been there before, and a stand-in's node has agreed.
     pub(super) fn fill_vacancy(&mut self, lane: &mut Lane, member: ReplicaId, disk_room: u64) {
-        let (node, wallets) = (member.node(), self.ledger.book.wallets());
+        let (node, wallets) = (member.node(), self.ledger.book.footprint().as_wallets());
         let fits =
             |&room: &u64| lane.turn.config.topology.has_room((node, room), self.id(), wallets);
         // Merges write a copy once more.
@@ -50,7 +50,8 @@ impl<D: Disk> Groups<D> {
         let (limits, me) = (&lane.turn.config.limits, lane.turn.config.me.node);
         let lanes = u64::from(lane.turn.config.topology.nodes[usize::from(me)].lanes);
         let others = self.iter().filter(|it| it.id() != id);
-        let wallets: u64 = others.map(|it| u64::from(it.ledger.book.wallets())).sum();
+        let wallets: u64 =
+            others.map(|it| u64::from(it.ledger.book.footprint().as_wallets())).sum();
         // Each of the node's lanes may be taking a copy, which merges write once more.
         let bytes = size.bytes.saturating_mul(2).saturating_add(limits.unsaved_bytes);
         let has_room = wallets + u64::from(size.wallets) <= limits.wallets / lanes

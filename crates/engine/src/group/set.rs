@@ -34,6 +34,8 @@ pub struct Groups<D: Disk> {
     /// The groups that wait for each log batch.
     writing: VecDeque<(u64, GroupId)>,
     pub(super) checking: Scrub,
+    /// The place among the hosted of the group whose expired holds were last swept.
+    pub(super) swept: usize,
     /// The group that was last offered room for a stand-in, and until when.
     pub(super) offered: Option<(GroupId, Monotonic)>,
 }
@@ -54,6 +56,7 @@ impl<D: Disk> Groups<D> {
             lingering: vec![],
             writing: VecDeque::new(),
             checking: Scrub::default(),
+            swept: 0,
             offered: None,
         };
         groups.recall_quarantined(lane);
@@ -385,6 +388,7 @@ impl<D: Disk> Groups<D> {
         });
         self.send_lists(lane);
         self.checkpoint(lane);
+        self.free_memory(lane);
         self.compact(lane);
         lane.replication.retry_slow_disk(&mut lane.turn, self.iter().next().map(Group::id));
         if !lane.replication.may_disk_hang(&lane.turn) {

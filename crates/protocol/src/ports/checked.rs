@@ -16,6 +16,16 @@ pub(super) trait Parity: Copy {
     fn parity(self) -> i64;
 }
 
+/// A hash table that has just doubled is seven sixteenths full.
+pub(super) const fn map_row_bytes<T>() -> u64 {
+    (size_of::<(Slot, T, i64)>() as u64 + 1) * 16 / 7
+}
+
+/// Rising keys leave a B-tree's nodes half full.
+pub(super) const fn sums_row_bytes<K>() -> u64 {
+    size_of::<(K, [i64; 2])>() as u64 * 9 / 4
+}
+
 /// A map of up to `64 * WORDS` neighbouring slots. A key with a flipped bit would pass for a missing one, so a
 /// bitmap tells which there are. It is kept twice, so a slot that it lacks needs no search of the map.
 pub(super) struct CheckedMap<T, const WORDS: usize> {
@@ -82,6 +92,11 @@ impl<T: Parity, const WORDS: usize> CheckedMap<T, WORDS> {
         self.values.len()
     }
 
+    #[inline]
+    pub fn bytes(&self) -> u64 {
+        self.len() as u64 * map_row_bytes::<T>()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Slot, T)> {
         self.values.iter().map(|(&slot, it)| (slot, it.get().0))
     }
@@ -103,6 +118,11 @@ impl<K> Default for CheckedSums<K> {
 impl<K: Parity + Ord> CheckedSums<K> {
     pub fn len(&self) -> usize {
         self.sums.len()
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> u64 {
+        self.len() as u64 * sums_row_bytes::<K>()
     }
 
     fn tested(&self, (&key, &[sum, parity]): (&K, &[i64; 2])) -> (K, i64) {

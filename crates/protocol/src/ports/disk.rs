@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::memory::Footprint;
 use meridian_model::packing::put_content;
 use meridian_model::{
     Commit, GroupId, Identity, NamedWallet, NodeId, Outcome, Position, Reason, Scan, StatementLine,
@@ -328,8 +329,11 @@ pub trait Book {
     /// Only while this is on do those two see a hold that is below zero. To turn it on reads all holds that have
     /// not expired.
     fn count_holds_apart(&mut self, is_on: bool);
-    /// No later than the book's newest commit.
+    /// No later than the book's newest commit, or than the last `closed` of [`Book::forget_expired`].
     fn held_horizon(&self) -> Timestamp;
+    /// Looks at about so many reservations, and frees the memory of those that have expired well before `closed`.
+    /// Returns how many it has looked at.
+    fn forget_expired(&mut self, closed: Timestamp, looks: usize) -> usize;
     /// Of every commit so far. It needs no disk.
     fn amendments(&self, slot: Slot) -> Amendments;
     /// Whether the held money and the terms of these wallets are undamaged in memory.
@@ -358,6 +362,10 @@ pub trait Book {
         limit: usize,
     ) -> Result<JournalPage, Unreadable>;
 
+    /// What stays in memory.
+    fn footprint(&self) -> Footprint;
+    /// The memory of all that has been written since the last checkpoint began.
+    fn unsaved_bytes(&self) -> u64;
     /// Starts saving the book as it is now, together with `state`, and returns without waiting.
     /// The engine starts no other checkpoint of this book until [`Book::saved`] returns `state`.
     fn checkpoint(&mut self, state: Arc<[u8]>);
@@ -455,6 +463,7 @@ pub struct Stored<B> {
 /// What another replica of a group would need, in memory and on disk.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct BookSize {
+    /// See [`Footprint::as_wallets`].
     pub wallets: u32,
     pub bytes: u64,
 }

@@ -40,6 +40,10 @@ impl HoldSums {
         }
     }
 
+    pub(super) fn bytes(&self) -> u64 {
+        self.sums.bytes() + self.below_zero.bytes()
+    }
+
     pub(super) fn has_met_flip(&self) -> bool {
         self.sums.has_met_flip.get() || self.below_zero.has_met_flip.get()
     }

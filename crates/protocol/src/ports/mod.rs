@@ -163,9 +163,11 @@ impl RollbackEvidence {
 pub struct Limits {
     /// Client requests under way. More are refused with a hint of when to retry.
     pub requests: usize,
-    /// Bytes, over all the lane's groups, applied since their checkpoints. Bounds memory and
-    /// the time to restart. As many again may wait for a log that has stalled.
+    /// Bytes, over all the lane's groups, applied since their checkpoints: in the log or in memory, whichever is more.
+    /// Bounds the time to restart. As many again may wait for a log that has stalled.
     pub unsaved_bytes: u64,
+    /// The memory that those may take, however slow the checkpoints are. It is several times as much.
+    pub history_bytes: u64,
     /// Log bytes, over all the lane's groups, kept so that a replica can catch up without a copy.
     pub retained_bytes: u64,
     /// The most of that which is kept while no replica is absent or behind. It must last until one is missed.
@@ -206,6 +208,7 @@ impl Default for Limits {
         Self {
             requests: crate::sizes::REQUESTS_MAX,
             unsaved_bytes: 128 << 20,
+            history_bytes: u64::MAX,
             retained_bytes: 1 << 30,
             retained_bytes_in_step: 256 << 20,
             wallets: u64::MAX,

@@ -7,7 +7,7 @@ use std::ops::Range;
 use meridian_model::{Amendment, DebitLimit, WalletLimits, WalletState, WalletStatus, scatter};
 use meridian_time::{Span, Timestamp};
 
-use super::checked::{CheckedMap, CheckedSums, Parity};
+use super::checked::{CheckedMap, CheckedSums, Parity, map_row_bytes, sums_row_bytes};
 use super::{Account, HoldSums, Slot, Tally, TallyKey, tally_digest};
 
 /// So many reservations are looked over for each one that is added, and dropped if they have expired.
@@ -148,6 +148,9 @@ pub struct TallyIndex {
     parts: Vec<Part>,
     /// New holds sweep their own parts, and all parts in turn.
     holds: usize,
+    /// The part that [`Self::forget_expired`] last swept.
+    swept: usize,
+    bytes: u64,
     has_met_flip: Cell<bool>,
     horizon: Timestamp,
     /// See [`Book::count_holds_apart`](super::Book::count_holds_apart).
@@ -157,6 +160,16 @@ pub struct TallyIndex {
 impl TallyIndex {
     /// How long a reservation is kept after its expiry, for reads of the recent past.
     pub const RETENTION: Span = Span::from_millis(1_000);
+
+    /// The most that a wallet's first change of terms adds to [`Self::bytes`].
+    pub const TERMS_BYTES: u64 = map_row_bytes::<Amendments>();
+    /// The same for a reservation, which may move the wallet's earlier one to the other table.
+    pub const RESERVATION_BYTES: u64 = 2 * sums_row_bytes::<(Slot, Timestamp)>();
+
+    /// The memory that it takes when its tables are at their emptiest.
+    pub fn bytes(&self) -> u64 {
+        self.bytes + self.apart.as_ref().map_or(0, HoldSums::bytes)
+    }
 
     /// For a book that has no commit above `newest`.
     pub fn new(newest: Timestamp) -> Self {
@@ -170,23 +183,26 @@ impl TallyIndex {
 
     #[inline]
     fn part(&self, slot: Slot) -> Option<&Part> {
-        self.parts.get(slot as usize / PART_WALLETS)
+        self.parts.get(part_of(slot))
     }
 
-    fn part_mut(&mut self, slot: Slot) -> &mut Part {
-        let number = slot as usize / PART_WALLETS;
+    #[inline]
+    fn change_part(&mut self, number: usize, change: impl FnOnce(&mut Part)) {
         self.parts.resize_with(self.parts.len().max(number + 1), Part::default);
-        &mut self.parts[number]
+        let part = &mut self.parts[number];
+        self.bytes -= part.bytes();
+        change(part);
+        self.bytes += part.bytes();
     }
 
     /// Takes in a tally of a checkpoint. They may come in any order.
     pub fn restore(&mut self, key: TallyKey, amount: i64) {
         match Tally::of(key) {
             Some(Tally::Expiring { expiry, slot }) => {
-                self.part_mut(slot).reserve(slot, expiry, amount)
+                self.change_part(part_of(slot), |it| it.reserve(slot, expiry, amount))
             }
             Some(Tally::Amended { slot, at, amendment }) => {
-                self.part_mut(slot).amend(slot, at, amendment)
+                self.change_part(part_of(slot), |it| it.amend(slot, at, amendment))
             }
             _ => {}
         }
@@ -198,19 +214,38 @@ impl TallyIndex {
         self.apart.iter_mut().for_each(|it| it.add(key, amount, self.horizon));
         if let (Some(Tally::Expiring { slot, .. }), 1..) = (Tally::of(key), amount) {
             let horizon = self.horizon.max(timestamp - Self::RETENTION);
-            let own = self.part_mut(slot);
-            own.holds += 1;
-            if own.holds.is_multiple_of(WRITES_PER_SWEEP) {
-                own.sweep(horizon);
-            }
+            self.change_part(part_of(slot), |own| {
+                own.holds += 1;
+                if own.holds.is_multiple_of(WRITES_PER_SWEEP) {
+                    own.sweep(horizon);
+                }
+            });
             self.holds += 1;
             if self.holds.is_multiple_of(WRITES_PER_SWEEP) {
                 let next = self.holds / WRITES_PER_SWEEP % self.parts.len();
-                self.parts[next].sweep(horizon);
+                self.change_part(next, |it| it.sweep(horizon));
             }
             self.apart.iter_mut().for_each(|it| it.sweep(horizon));
             self.horizon = horizon;
         }
+    }
+
+    /// See [`Book::forget_expired`](super::Book::forget_expired). New holds make room for themselves, but none
+    /// comes to a group that has no room.
+    pub fn forget_expired(&mut self, closed: Timestamp, looks: usize) -> usize {
+        let count = self.parts.len();
+        let mut later = (1..=count).map(|step| (self.swept + step) % count);
+        let Some(next) = later.find(|&it| self.parts[it].held.len() > 0) else { return 0 };
+        let horizon = self.horizon.max(closed - Self::RETENTION);
+        let looks = looks.min(self.parts[next].reserved.len() + self.parts[next].held.len());
+        for _ in 0..looks.div_ceil(SWEPT_PER_WRITE * WRITES_PER_SWEEP) {
+            self.change_part(next, |it| it.sweep(horizon));
+        }
+        if let Some(apart) = &mut self.apart {
+            (0..looks.div_ceil(SWEPT_PER_WRITE)).for_each(|_| apart.sweep(horizon));
+        }
+        (self.swept, self.horizon) = (next, horizon);
+        looks
     }
 
     /// See [`Book::held`](super::Book::held).
@@ -279,11 +314,21 @@ impl TallyIndex {
     }
 }
 
+#[inline]
+fn part_of(slot: Slot) -> usize {
+    slot as usize / PART_WALLETS
+}
+
 fn reservation_digest(slot: Slot, expiry: Timestamp, amount: i64) -> u64 {
     (scatter(scatter(slot.into()) ^ expiry.as_nanos() as u64) | 1).wrapping_mul(amount as u64)
 }
 
 impl Part {
+    #[inline]
+    fn bytes(&self) -> u64 {
+        self.reserved.bytes() + self.held.bytes() + self.amended.bytes()
+    }
+
     fn reservations(&self, slot: Slot, from: Timestamp) -> impl Iterator<Item = (Timestamp, i64)> {
         let later = self.reserved.from((slot, from)).take_while(move |(key, _)| key.0 == slot);
         later.map(|(key, amount)| (key.1, amount))
@@ -497,6 +542,26 @@ fn expired_holds_leave_memory_although_no_wallet_near_them_gets_a_new_one() {
     }
     assert_eq!([0, 2].map(|part| index.parts[part].reserved.len()), [0, 1_000]);
     assert_eq!([0, 2].map(|part| index.parts[part].held.len()), [0, 1_000]);
+}
+
+#[test]
+fn holds_are_counted_until_they_are_settled_or_have_expired_although_no_new_one_comes() {
+    let (mut index, at) = (TallyIndex::default(), |secs| Timestamp::ZERO + Span::from_secs(secs));
+    let holds = (0..9_000).map(|it| (it % 7_000 * 10, at(10 + i64::from(it / 4_500))));
+    for (slot, expiry) in holds.clone() {
+        let before = index.bytes();
+        index.add(Tally::Expiring { expiry, slot }.key(), 5, at(1));
+        assert!((1..=TallyIndex::RESERVATION_BYTES).contains(&(index.bytes() - before)));
+    }
+    let full = index.bytes();
+    (0..99).for_each(|_| _ = index.forget_expired(at(11), 500));
+    assert_eq!(index.bytes(), full);
+    for (slot, expiry) in holds.take(1_000) {
+        index.add(Tally::Expiring { expiry, slot }.key(), -5, at(2));
+    }
+    assert!(index.bytes() < full);
+    (0..99).for_each(|_| _ = index.forget_expired(at(13), 500));
+    assert_eq!((index.bytes(), index.is_intact(0..70_000)), (0, true));
 }
 
 #[test]

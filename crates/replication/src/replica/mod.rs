@@ -436,6 +436,17 @@ impl Replica {
         !self.log().is_damaged.get() && (self.raft.has_ready() || self.crash_vector.is_changed)
     }
 
+    /// While it is paused, [`Replica::advance`] returns no entries.
+    #[inline]
+    pub fn pause_applying(&mut self, is_paused: bool) {
+        self.raft.is_applying_paused = is_paused;
+    }
+
+    #[inline]
+    pub fn is_applying_paused(&self) -> bool {
+        self.raft.is_applying_paused
+    }
+
     /// Writes and sends what Raft has ready. Returns newly committed entries for [`Replica::apply`].
     pub fn advance(&mut self, lane: &mut Context) -> Vec<Entry> {
         self.chain_new_entries();

@@ -8,6 +8,7 @@ use meridian_engine::{
     Account, Amendments, Book, Damage, Decision, JournalPage, PackedDecision, Paged, PagingIn,
     Posted, Read, Slot, TallyIndex, TallyKey, TallyRange, Unreadable, posting_digest, tally_digest,
 };
+use meridian_model::memory::Footprint;
 use meridian_model::packing::Unpacker;
 use meridian_model::{Identity, Position, StatementLine, Terms, Total, WalletId, scatter};
 use meridian_time::{Span, Timestamp};
@@ -15,6 +16,9 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
 use crate::Corruption;
+
+/// Of a posting, a decision or a tally in the real store.
+const ROW_BYTES: u64 = 64;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Contents {
@@ -47,6 +51,7 @@ pub struct Checkpoint {
 struct Pages {
     live: Contents,
     index: TallyIndex,
+    unsaved_bytes: u64,
     saving: Option<Arc<Checkpoint>>,
     /// Whether the world has been asked to finish `saving`.
     scheduled: bool,
@@ -305,7 +310,8 @@ impl Book for MemoryBook {
     }
 
     fn post(&mut self, slot: Slot, position: Position, change: i64) -> Posted {
-        let live = &mut self.0.lock().live;
+        let Pages { live, unsaved_bytes, .. } = &mut *self.0.lock();
+        *unsaved_bytes += ROW_BYTES;
         let earlier = live.postings[slot as usize].insert(position, change);
         assert_eq!(earlier, None, "{position:?} was posted twice");
         live.sums[slot as usize] = live.sums[slot as usize].wrapping_add(change);
@@ -373,6 +379,7 @@ impl Book for MemoryBook {
         let sum = pages.live.tallies.entry(key).or_default();
         *sum = sum.wrapping_add(amount);
         pages.index.add(key, amount, timestamp);
+        pages.unsaved_bytes += ROW_BYTES;
     }
 
     fn is_index_intact(&self, slots: Range<Slot>) -> bool {
@@ -424,6 +431,10 @@ impl Book for MemoryBook {
         }
     }
 
+    fn forget_expired(&mut self, closed: Timestamp, looks: usize) -> usize {
+        self.0.lock().index.forget_expired(closed, looks)
+    }
+
     fn held_horizon(&self) -> Timestamp {
         self.0.lock().index.horizon()
     }
@@ -448,6 +459,7 @@ impl Book for MemoryBook {
         let transfer = Unpacker(content).transfer(position.identity).expect("it is well formed");
         let decision = Decision { transfer, outcome: packed.outcome(), attempt };
         self.contents().filed.insert(position);
+        self.0.lock().unsaved_bytes += ROW_BYTES + content.len() as u64;
         let decisions = &mut self.0.lock().live.decisions;
         let earlier = decisions.insert(decision.transfer.identity, Arc::new(decision.clone()));
         assert_eq!(earlier, None, "decided again, as {decision:?}");
@@ -478,8 +490,19 @@ impl Book for MemoryBook {
         Ok(JournalPage::of(found.take(limit).collect(), limit))
     }
 
+    fn footprint(&self) -> Footprint {
+        let pages = self.0.lock();
+        let wallets = pages.live.accounts.len() as u64;
+        Footprint { wallets, openings: 0, index_bytes: pages.index.bytes() }
+    }
+
+    fn unsaved_bytes(&self) -> u64 {
+        self.0.lock().unsaved_bytes
+    }
+
     fn checkpoint(&mut self, state: Arc<[u8]>) {
         let mut pages = self.0.lock();
+        pages.unsaved_bytes = 0;
         assert_eq!(pages.quarantined, None, "a book in quarantine is saved");
         assert!(pages.saving.is_none(), "a checkpoint was started before the last was saved");
         pages.saving = Some(Arc::new(Checkpoint { contents: pages.live.clone(), state }));

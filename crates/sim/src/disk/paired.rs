@@ -9,6 +9,7 @@ use meridian_engine::{
     Account, Amendments, Book, CopyProgress, Damage, Decision, Disk, Entry, JournalPage,
     PackedDecision, PagingIn, Posted, Read, Slot, TallyKey, TallyRange, Unreadable,
 };
+use meridian_model::memory::Footprint;
 use meridian_model::{GroupId, Identity, NodeId, Position, StatementLine, Terms, Total, WalletId};
 use meridian_time::Timestamp;
 
@@ -259,6 +260,13 @@ impl Book for NodeBook {
         self.write(|it| it.count_holds_apart(is_on));
     }
 
+    fn forget_expired(&mut self, closed: Timestamp, looks: usize) -> usize {
+        if let Some(real) = self.real.as_mut().filter(|it| it.store.running().is_some()) {
+            real.book.forget_expired(closed, looks);
+        }
+        self.model.forget_expired(closed, looks)
+    }
+
     /// After a start, the store's is later than the model's.
     fn held_horizon(&self) -> Timestamp {
         let real = self.real().map_or(Timestamp::ZERO, |it| it.book.held_horizon());
@@ -284,6 +292,14 @@ impl Book for NodeBook {
         limit: usize,
     ) -> Result<JournalPage, Unreadable> {
         self.read("the journal", |it| it.journal(after, until, limit))
+    }
+
+    fn footprint(&self) -> Footprint {
+        self.model.footprint()
+    }
+
+    fn unsaved_bytes(&self) -> u64 {
+        self.model.unsaved_bytes()
     }
 
     fn checkpoint(&mut self, state: Arc<[u8]>) {

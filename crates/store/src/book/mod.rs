@@ -30,6 +30,7 @@ use meridian_engine::{
     Account, Amendments, Damage, DebitPage, Decision, JournalPage, PackedDecision, PagingIn,
     Posted, Read, Slot, TallyIndex, TallyKey, TallyRange, Unreadable,
 };
+use meridian_model::memory::Footprint;
 use meridian_model::{
     Identity, NodeId, OPEN_WALLETS_MAX, Position, StatementLine, Terms, Total, WalletId,
 };
@@ -244,7 +245,7 @@ impl meridian_engine::Book for Book {
         for wallets in wallets.chunks(OPEN_WALLETS_MAX) {
             let opening = Opening { first: self.wallets.len(), at, terms, wallets: wallets.into() };
             self.wallets.open(&opening);
-            self.active.openings.push(opening);
+            self.active.open(opening);
         }
     }
 
@@ -422,6 +423,10 @@ impl meridian_engine::Book for Book {
         self.index.horizon()
     }
 
+    fn forget_expired(&mut self, closed: Timestamp, looks: usize) -> usize {
+        self.index.forget_expired(closed, looks)
+    }
+
     #[inline]
     fn amendments(&self, slot: Slot) -> Amendments {
         self.index.amendments(slot)
@@ -488,6 +493,16 @@ impl meridian_engine::Book for Book {
         self.wallets.note(unsaved).ok_or(Unreadable)?;
         let decoded = firsts.into_rows().map(|(at, it)| Ok((at, codec::decision(at, &it)?)));
         Ok(JournalPage::of(self.shelf.check(decoded.collect::<io::Result<Vec<_>>>())?, limit))
+    }
+
+    fn footprint(&self) -> Footprint {
+        let [wallets, openings] = [self.wallets.len(), self.wallets.openings()].map(u64::from);
+        Footprint { wallets, openings, index_bytes: self.index.bytes() }
+    }
+
+    #[inline]
+    fn unsaved_bytes(&self) -> u64 {
+        self.active.bytes()
     }
 
     fn checkpoint(&mut self, state: Arc<[u8]>) {

@@ -95,6 +95,8 @@ impl Row {
 pub struct Decisions {
     rows: Arena<Row>,
     pages: Vec<Vec<u8>>,
+    /// What all but the last of them take.
+    full_pages_bytes: usize,
     /// The oldest and newest timestamp of every [`ZONE_ROWS`] rows. Arrival is nearly in order, so
     /// a page of the journal looks into few zones.
     zones: Vec<(Timestamp, Timestamp)>,
@@ -103,6 +105,12 @@ pub struct Decisions {
 impl Decisions {
     pub fn len(&self) -> u32 {
         self.rows.len()
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        let pages = self.full_pages_bytes + self.pages.last().map_or(0, Vec::len);
+        self.len() as usize * size_of::<Row>() + pages
     }
 
     pub fn content_bytes(&self) -> usize {
@@ -151,6 +159,7 @@ impl Decisions {
 
     #[cold]
     fn add_page(&mut self, room: usize) {
+        self.full_pages_bytes += self.pages.last().map_or(0, Vec::capacity);
         // The first page grows by itself, since most of 2,000 small books never fill it.
         let usual = if self.pages.is_empty() { 0 } else { PAGE_BYTES };
         self.pages.push(Vec::with_capacity(room.max(usual)));

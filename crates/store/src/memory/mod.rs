@@ -13,6 +13,8 @@ mod tallies;
 mod tally_sums;
 mod wallets;
 
+use meridian_model::WalletId;
+
 use crate::codec::Opening;
 pub use arena::Words;
 pub use decisions::{DecisionIndex, Decisions, IdentityHasher, Unsaved};
@@ -30,6 +32,8 @@ pub const FETCHED_AT_ONCE: usize = 64;
 #[derive(Default)]
 pub struct Memtable {
     pub openings: Vec<Opening>,
+    /// How many wallets those have.
+    opened: usize,
     pub postings: Postings,
     pub decisions: Decisions,
     /// There are none without postings.
@@ -37,11 +41,23 @@ pub struct Memtable {
 }
 
 impl Memtable {
+    pub fn open(&mut self, opening: Opening) {
+        self.opened += opening.wallets.len();
+        self.openings.push(opening);
+    }
+
+    /// The memory of its rows. A search or a checkpoint copies every tally, so those count twice.
+    #[inline]
+    pub fn bytes(&self) -> u64 {
+        let openings = size_of_val(&self.openings[..]) + self.opened * size_of::<WalletId>();
+        let postings = self.postings.len() as usize * size_of::<Posting>();
+        (openings + postings + self.decisions.bytes() + 2 * self.tallies.bytes()) as u64
+    }
+
     /// About the size of its run.
     pub fn packed_bytes(&self) -> u64 {
-        let opened: usize = self.openings.iter().map(|it| it.wallets.len()).sum();
         let rows = [
-            (opened, 2),
+            (self.opened, 2),
             (self.postings.len() as usize, 22),
             (self.decisions.len() as usize, 34),
             (self.decisions.content_bytes(), 1),

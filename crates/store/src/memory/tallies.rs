@@ -65,6 +65,11 @@ impl Tallies {
     }
 
     #[inline]
+    pub fn bytes(&self) -> usize {
+        self.len() * size_of::<Row>()
+    }
+
+    #[inline]
     pub fn add(&mut self, key: TallyKey, amount: i64) {
         self.rows.push(Row { key, amount, parity: parity(&key, amount) });
     }

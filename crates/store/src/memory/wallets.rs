@@ -82,6 +82,8 @@ struct SharedTerms {
     padding: [u8; 4],
 }
 
+const _: () = assert!(size_of::<SharedTerms>() as u64 == meridian_model::memory::OPENING_BYTES);
+
 #[derive(Default)]
 pub struct Wallets {
     rows: Arena<Wallet>,
@@ -95,6 +97,10 @@ pub struct Wallets {
 impl Wallets {
     pub fn len(&self) -> u32 {
         self.rows.len()
+    }
+
+    pub fn openings(&self) -> u32 {
+        self.terms.len()
     }
 
     /// If so, anything that has been read since may be wrong.

@@ -296,6 +296,12 @@ impl<B: Book> Leader<'_, B> {
             ruling if ruling > EscrowVerdict::Ride && underway.second_clock.is_some() => {
                 return self.reply(underway, stamp, Answer::NeedsWitness);
             }
+            EscrowVerdict::Claim | EscrowVerdict::Ride | EscrowVerdict::Unbacked
+                if let Some(operation) = &underway.transfer.operation
+                    && let Err(why) = self.check_memory_for(&operation.plan) =>
+            {
+                self.reject(&underway, stamp, why)
+            }
             ruling @ (EscrowVerdict::Claim | EscrowVerdict::Ride | EscrowVerdict::Unbacked) => {
                 if !self.begin(&underway.view(), stamp, ruling, underway.key()) {
                     return self.reply(underway, stamp, Answer::Again);

@@ -234,6 +234,9 @@ impl<B: Book> Leader<'_, B> {
             return self.vote(from, attempt, Vote::Busy);
         };
         let stamp = self.leadership.stamp_above_floor(stamp);
+        if let Some(Err(why)) = plan.map(|it| self.check_memory_for(&it.own)) {
+            return self.vote_as_of(stamp, from, attempt, Vote::Invalid(why));
+        }
         let ruling = self.rule_remote(attempt, claim_request);
         let wallet_at = |slot| self.ledger.book.account(slot).wallet;
         match ruling {

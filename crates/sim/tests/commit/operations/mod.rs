@@ -4,6 +4,7 @@ mod fairness;
 mod features;
 mod full_batches;
 mod limits;
+mod memory;
 mod mixed;
 mod races;
 mod rejections;
