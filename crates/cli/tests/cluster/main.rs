@@ -24,6 +24,7 @@ mod digests;
 mod edited_file;
 mod even_voters;
 mod exchange;
+mod extremes;
 mod far_ahead;
 mod faults;
 mod feed;

@@ -1,5 +1,6 @@
 //! Holds, refunds, exchanges, changes of terms and deadlines, among three groups that share no node.
 
+mod extremes;
 mod fairness;
 mod features;
 mod full_batches;
