@@ -164,6 +164,7 @@ pub const CONNECTION_BYTES: usize = 128 * MIB;
 /// Beyond this its new calls and messages are refused, which leaves room for what is on its way.
 pub const ADMITTED_BYTES: usize = CONNECTION_BYTES - charge_for_frames(WINDOW_BYTES);
 /// Beyond this the token's connection that has held the most for the longest is closed.
+/// A node of under 4 GiB [allows less](crate::memory::Budget::token_bytes).
 pub const TOKEN_BYTES: usize = 512 * MIB;
 pub const CALLS_PER_CONNECTION: u32 = 4_096;
 /// What a call is charged for its task and its two buffers.

@@ -7,7 +7,10 @@
 //! | The log that is kept for replicas which are behind | They get a copy of a checkpoint. |
 //! | The filters of ids | Some new transfers need a read from disk. |
 //!
-//! The shares are fixed, since memory that one kind has used is seldom of use to another.
+//! The shares are fixed, since memory that one kind has used is seldom of use to another. Callers have
+//! [limits](crate::limits) but no share: a flood of them takes what the others have not filled.
+
+use crate::limits::{CONNECTION_BYTES, TOKEN_BYTES};
 
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
@@ -28,6 +31,8 @@ pub struct Budget {
     pub retained_log_bytes: u64,
     /// The rows of all memtables. Searching and saving them can take as much again.
     pub history_bytes: u64,
+    /// [`TOKEN_BYTES`], or less on a small node.
+    pub token_bytes: usize,
 }
 
 const fn min(one: u64, other: u64) -> u64 {
@@ -55,7 +60,9 @@ impl Budget {
         let others = [room_bytes(wallets, 2), filter_bytes, retained_log_bytes / 3, program_bytes];
         let rest = others.into_iter().fold(memory_bytes, u64::saturating_sub);
         let history_bytes = Self::HISTORY_BYTES_MIN.max(rest / 2);
-        Self { wallets, filter_bytes, retained_log_bytes, history_bytes }
+        let token_bytes = (memory_bytes / 8).clamp(CONNECTION_BYTES as u64, TOKEN_BYTES as u64);
+        let token_bytes = token_bytes as usize;
+        Self { wallets, filter_bytes, retained_log_bytes, history_bytes, token_bytes }
     }
 }
 
@@ -108,12 +115,20 @@ impl Footprint {
 #[test]
 fn the_shares_of_any_node_add_up_to_no_more_than_it_has() {
     for memory in [512 * MIB, GIB, 2 * GIB, 4 * GIB, 8 * GIB, 32 * GIB, 1_024 * GIB, u64::MAX] {
-        let Budget { wallets, filter_bytes, retained_log_bytes, history_bytes } =
+        let Budget { wallets, filter_bytes, retained_log_bytes, history_bytes, .. } =
             Budget::of(memory, None);
         let taken = room_bytes(wallets, 2) + filter_bytes + retained_log_bytes / 3;
         assert!(memory - taken - 2 * history_bytes >= min(memory / 5, 256 * MIB), "{memory}");
         assert!(history_bytes >= memory / 32, "{history_bytes} of {memory}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a flood of callers has no share")]
+fn known_bug_a_flood_of_callers_does_not_fit_beside_a_full_ledger() {
+    let it = Budget::of(4 * GIB, None);
+    let taken = room_bytes(it.wallets, 2) + it.filter_bytes + 2 * it.history_bytes;
+    assert!(taken + 3 * it.token_bytes as u64 <= 4 * GIB, "a flood of callers has no share");
 }
 
 #[test]

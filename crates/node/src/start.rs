@@ -124,7 +124,7 @@ pub fn run(
     if places.api < limits::API_CONNECTIONS {
         tracing::warn!(descriptors, places.api, "the limit on open files allows fewer connections");
     }
-    let ports = Ports::new(places);
+    let ports = Ports::new(places, budget.token_bytes);
     let transport = Transport::start(
         peers_thread,
         (peer, ports.peer.clone()),

@@ -4,8 +4,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
+use meridian_api::MESSAGE_BYTES_MAX;
 use meridian_client::{Cause, Client, Error, Options};
-use meridian_cluster::LocalLayout;
+use meridian_cluster::{LocalLayout, Role};
 use meridian_fleet::block_on;
 use meridian_model::limits::{Limit, SMALL_TRANSFER_LEGS};
 use meridian_model::{AskedLeg, Expiry, Kind, Refusal, Transfer, WalletId};
@@ -13,6 +14,7 @@ use meridian_time::Span;
 
 use crate::harness::{Cluster, small, transfer};
 use crate::limits::Confined;
+use crate::raw::{EXCHANGE, Raw, field, head, message, streams};
 
 const MEMORY: u64 = 640 << 20;
 const PAYEES: u64 = SMALL_TRANSFER_LEGS as u64 - 1;
@@ -88,4 +90,23 @@ fn holds_that_the_smallest_node_has_no_memory_for_are_refused() {
     cluster.pay(u128::MAX, &[(payers[1], -1), (payers[0], 1)]);
     drop(node);
     assert!(confine(&mut cluster).is_running());
+}
+
+#[test]
+fn a_small_node_outlives_callers_of_every_role_who_keep_all_that_they_may() {
+    let mut cluster = Cluster::start_with(&LocalLayout { lanes: 1, ..small() });
+    let mut node = Confined::start(&mut cluster, &format!("-d {}", 1 << 20));
+    // Each stream keeps a buffer of the size of its longest message.
+    let (batch, mut crowd) = (message(&field(15, &vec![0; MESSAGE_BYTES_MAX - 16])), vec![]);
+    for role in Role::MAIN.repeat(8) {
+        let (raw, head) =
+            (crowd.push_mut(Raw::connect(&cluster, 0)), head(&cluster, role, EXCHANGE));
+        // The node may close it.
+        let _ = streams(12).try_for_each(|stream| {
+            raw.begin(stream, &head).and_then(|()| raw.data(stream, &batch))?;
+            raw.settle()
+        });
+        crowd.retain_mut(|raw| raw.settle().is_ok());
+        assert!(node.is_running());
+    }
 }

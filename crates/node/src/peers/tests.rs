@@ -71,7 +71,7 @@ impl End {
         let peers = peers_at([port; 3], Duration::ZERO);
         let transport = Transport::start(
             runtime.unwrap(),
-            (listener, Port::new("peer", 64, Arc::default())),
+            (listener, Port::new("peer", 64, meridian_model::limits::TOKEN_BYTES, Arc::default())),
             credentials,
             (peers, Roster::default()),
             SharedPeriod::default(),

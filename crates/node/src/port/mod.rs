@@ -50,9 +50,9 @@ pub struct Ports {
 }
 
 impl Ports {
-    pub fn new(places: limits::Ports) -> Self {
+    pub fn new(places: limits::Ports, token_bytes_max: usize) -> Self {
         let refusals = Arc::new(Refusals::default());
-        let port = |name, places| Port::new(name, places, refusals.clone());
+        let port = |name, places| Port::new(name, places, token_bytes_max, refusals.clone());
         let (api, http) = (port("api", places.api), port("http", places.http));
         Self { api, http, peer: port("peer", places.peer), refusals }
     }
@@ -69,6 +69,7 @@ pub struct Port {
     descriptors: Arc<Semaphore>,
     /// Indexed by role.
     token_bytes: [AtomicUsize; Role::MAIN.len()],
+    token_bytes_max: usize,
     refusals: Arc<Refusals>,
     opened: Instant,
 }
@@ -115,7 +116,12 @@ impl Drop for Accepted {
 }
 
 impl Port {
-    pub fn new(name: &'static str, places: usize, refusals: Arc<Refusals>) -> Arc<Self> {
+    pub fn new(
+        name: &'static str,
+        places: usize,
+        token_bytes_max: usize,
+        refusals: Arc<Refusals>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             name,
             places: Mutex::new(Places::new(places)),
@@ -124,6 +130,7 @@ impl Port {
             queue_max: (places / 4).clamp(2, QUEUE_MAX),
             descriptors: Arc::new(Semaphore::new(places + limits::CLOSING_CONNECTIONS)),
             token_bytes: Default::default(),
+            token_bytes_max,
             refusals,
             opened: Instant::now(),
         })
@@ -223,7 +230,7 @@ impl Port {
     /// crowd of smaller ones that do nothing.
     #[cold]
     fn free_memory_of(&self, role: Role) {
-        while self.token_bytes[role as usize].load(Relaxed) > limits::TOKEN_BYTES {
+        while self.token_bytes[role as usize].load(Relaxed) > self.token_bytes_max {
             let now = self.millis();
             let burden = |place: &&Arc<Place>| {
                 place.bytes() as u64
@@ -450,7 +457,7 @@ impl Place {
             drop(guard);
             if after > limits::CONNECTION_BYTES {
                 self.close(Limit::ConnectionMemory);
-            } else if after > before && total + growth > limits::TOKEN_BYTES {
+            } else if after > before && total + growth > self.port.token_bytes_max {
                 self.port.free_memory_of(role);
             }
         }

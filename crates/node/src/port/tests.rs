@@ -44,7 +44,7 @@ impl Scene {
                 drop(accepted);
             }
         };
-        let port = Port::new("test", PLACES, Arc::default());
+        let port = Port::new("test", PLACES, meridian_model::limits::TOKEN_BYTES, Arc::default());
         tokio::spawn(port.listen(adopt(listener).unwrap(), serve));
         Self { to, served, open: VecDeque::new(), began: Instant::now() }
     }
@@ -264,8 +264,10 @@ fn a_payers_or_an_operators_token_makes_its_address_familiar_and_an_auditors_doe
         runtime.block_on(async {
             let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
             let _caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            let (port, served) =
-                (Port::new("test", PLACES, Arc::default()), Arc::new(Notify::new()));
+            let (port, served) = (
+                Port::new("test", PLACES, meridian_model::limits::TOKEN_BYTES, Arc::default()),
+                Arc::new(Notify::new()),
+            );
             let waiter = served.clone();
             let serve = move |_: Socket, accepted: Accepted| {
                 let served = served.clone();

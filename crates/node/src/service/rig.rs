@@ -80,7 +80,7 @@ async fn accept_one() -> anyhow::Result<Accepted> {
         let _ = taken.send(place);
         std::future::ready(())
     };
-    let port = Port::new("api", 64, Arc::default());
+    let port = Port::new("api", 64, meridian_model::limits::TOKEN_BYTES, Arc::default());
     tokio::select! {
         () = port.listen(port::adopt(listener)?, take) => unreachable!("it listens for ever"),
         place = accepted.recv() => place.context("nobody called"),
