@@ -1,0 +1,47 @@
+# Memory as a budget
+
+**The problem.** Only wallets were counted against a node's memory, so [valid requests could end it](bugs/memory-was-not-counted.md), and end it again at every start.
+Two things can grow: what every replica keeps for good, and history that no checkpoint has saved yet. They need different remedies, since a replica can wait with the second and never with the first.
+
+## What stays
+
+| option | why, or why not |
+|---|---|
+| **Each group has a share of its smallest node, and its leader rejects beyond that.** | Chosen. Wallets already worked so. It holds for a node that is down, and needs no new record or message. |
+| Nodes tell when they are short, as they do of their disks. | One wallet's holds could use a whole node. But a node that is down tells nothing, and then catches up with more than it can keep. |
+| Holds are read from disk when they are needed. | Every debit asks what is held, so that is a redesign of the path of a payment. |
+
+The price is that a group cannot borrow. With 4 GiB and 18 groups, one wallet can have about 1.4 million open holds.
+
+Holds get three quarters of what wallets leave, and a twenty-fourth comes on top of the wallets' share. So the documented number of wallets stands, and a payer can keep no wallet from being opened or frozen.
+Operations under way are not counted one by one. All their bytes are taken for reservations, which errs towards an early refusal and needs no state that a new leader would have to rebuild.
+
+Expired holds used to be swept only by new ones, so a full group would have stayed full. Each lane now looks at 4,096 in a tick.
+
+## What is not saved yet
+
+Counting the memtable is enough while leaders pace the work. It is not enough for a replay or a follower that catches up: 1 MB of log is up to 22 MB of postings, and applies faster than it is saved.
+The old brake refused appends at eight times the limit, and only beside a slow checkpoint. It did nothing about entries that were in the log already.
+
+So Raft got a switch that hands out no committed entries. It is on while the lane is over its share, for replicas that do not serve as leader. They refuse appends too, or those would pile up unapplied.
+Leaders stop at three quarters of the share, so followers of the same size seldom pause.
+
+**A wrong first idea** was to let history use whatever wallets and holds do not. But the memtables' pool never gives memory back, and holds live on the heap. So their peaks add up, and the shares must be fixed.
+
+## Measured
+
+Three nodes of 1 GiB, with one lane each, in the dev profile:
+
+| load | 0.5.0 | now |
+|---|---|---|
+| Holds of 64 legs on a million wallets | All nodes end at 96,000. | Refused from 55,000 on, at 500 MiB. |
+| A start on 367,000 payouts of 64 legs that 0.5.0 had taken, at 1,300 MiB | | 413 MiB at most. |
+| A start on 103,000 such holds that 0.5.0 had taken | | 719 MiB at most. |
+
+With no limit, payouts of 1,000 legs took a node of four lanes to 488 MiB by its eighth checkpoint. 0.5.0 passed 4 GiB before its first.
+
+## What is left
+
+- **Callers have limits but no share.** Three roles' floods and 16,384 connections can take 2.5 GiB, which a node that is full of wallets lacks. A share of that size would halve the documented wallets of a small node.
+- **Open Prepares are bounded by their bytes in the log,** at 32 MiB a group. If that many were all of narrow postings and committed together, they would pass the share of history until the next checkpoint.
+- **The archive's caches,** of 192 MiB, are not in the budget.
