@@ -159,6 +159,17 @@ impl Transfer {
             })
     }
 
+    /// The wallets that it debits or holds money of, or whose ability to pay it checks. It need not have been planned,
+    /// unless it is a capture with no legs.
+    #[inline]
+    pub fn payers(&self) -> impl Iterator<Item = WalletId> {
+        let hold = self.kind().filter(|it| it.expiry().is_some());
+        let held = hold.map_or(&[][..], |it| it.legs()).iter().filter(|it| it.change < 0);
+        let verified = hold.filter(|it| it.is_hold_for_zero()).map(|_| self.identity.owner);
+        let debited = self.legs.iter().filter(|it| it.change < 0).map(|it| it.wallet);
+        debited.chain(held.map(|it| it.wallet)).chain(verified)
+    }
+
     /// As its plan has it.
     pub fn currency_of(&self, wallet: WalletId) -> Option<Currency> {
         let mut steps = self.operation.as_ref()?.plan.steps.iter();

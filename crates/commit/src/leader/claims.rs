@@ -165,7 +165,12 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn rule(&self, claim_request: ClaimRequest) -> EscrowVerdict {
         let at = self.leadership.stamp_above_floor(claim_request.stamp);
-        self.leadership.escrow.rule(&self.ledger.book, claim_request, at, || self.horizon())
+        match self.leadership.escrow.rule(&self.ledger.book, claim_request, at, || self.horizon()) {
+            ruling @ (EscrowVerdict::Forbidden(..) | EscrowVerdict::Overflow(_)) => {
+                self.put_payers_first(ruling, claim_request)
+            }
+            ruling => ruling,
+        }
     }
 
     pub(super) fn horizon(&self) -> Horizon {

@@ -20,6 +20,7 @@ mod limits;
 mod opening;
 mod outbox;
 mod participant;
+mod payers_first;
 mod planning;
 mod prefetching;
 mod reads;

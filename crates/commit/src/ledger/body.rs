@@ -31,6 +31,12 @@ pub struct Posting {
 const _: () = assert!(size_of::<Posting>() == 16);
 
 impl Posting {
+    /// Whether its wallet is among [`Transfer::payers`].
+    #[inline(always)]
+    pub fn pays(&self) -> bool {
+        self.change < 0 || self.kind == ActionKind::Verify
+    }
+
     #[inline(always)]
     pub fn plain(slot: Slot, change: i64) -> Self {
         Self { slot, change, kind: ActionKind::Post }

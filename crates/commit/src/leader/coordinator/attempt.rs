@@ -46,6 +46,8 @@ pub struct Attempt {
     has_resent: bool,
     /// Set once its Abort is on its way to the log.
     pub ending: Option<Box<Ending>>,
+    /// The first that a participant has made for a payee. It waits for [the payers](crate::leader::payers_first).
+    pub objection: Option<Box<Ending>>,
 }
 
 #[derive(Clone, Copy)]
@@ -54,8 +56,27 @@ pub struct Participant {
     pub sent: Option<Sent>,
     pub is_payer_missing: bool,
     pub prepared: bool,
+    /// It has answered that its payers can pay, be it with an objection.
+    pub has_funds: bool,
+    /// Nothing that it says later counts.
+    pub has_objected: bool,
     /// Of its Prepare in its own log, once it has said so.
     pub position: PrepareNumber,
+}
+
+impl Participant {
+    #[inline(always)]
+    pub fn new(group: GroupId, is_payer_missing: bool) -> Self {
+        Self {
+            group,
+            sent: None,
+            is_payer_missing,
+            prepared: false,
+            has_funds: false,
+            has_objected: false,
+            position: 0,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -164,7 +185,7 @@ pub fn participants(transfer: &Transfer, owner: GroupId, sharding: Sharding) -> 
     let mut participants = Participants::new();
     for leg in transfer.legs.iter().filter(|leg| leg.wallet != transfer.identity.owner) {
         let (group, is_payer_missing) = (sharding.group_of(leg.wallet), leg.change < 0);
-        let new = Participant { group, sent: None, is_payer_missing, prepared: false, position: 0 };
+        let new = Participant::new(group, is_payer_missing);
         match participants.binary_search_by_key(&group, |other| other.group) {
             _ if group == owner => {}
             Ok(at) => participants[at].is_payer_missing |= is_payer_missing,
@@ -202,6 +223,7 @@ impl Attempt {
             has_resent: false,
             participants,
             ending: None,
+            objection: None,
         }
     }
 
@@ -250,8 +272,21 @@ impl Attempt {
     /// Whether it is this participant's turn to vote.
     #[inline]
     pub fn awaits(&self, at: usize) -> bool {
-        let Participant { is_payer_missing, prepared, .. } = self.participants[at];
-        !prepared && (!self.is_careful || is_payer_missing || self.payers_missing == 0)
+        let Participant { is_payer_missing, prepared, has_objected, .. } = self.participants[at];
+        !prepared
+            && !has_objected
+            && (!self.is_careful || is_payer_missing || self.payers_missing == 0)
+    }
+
+    /// Its objection, once no payer's group can have a reason that goes before it.
+    #[cold]
+    pub fn objection_that_stands(&self, transfer: &Transfer, sharding: Sharding) -> Option<Ending> {
+        let is_cleared = |wallet| {
+            let at =
+                self.participants.binary_search_by_key(&sharding.group_of(wallet), |it| it.group);
+            at.ok().map(|at| self.participants[at]).is_none_or(|it| it.prepared || it.has_funds)
+        };
+        self.objection.as_deref().copied().filter(|_| transfer.payers().all(is_cleared))
     }
 
     /// To each participant whose turn has come.

@@ -14,7 +14,7 @@
 //! declined like any other, but never commits, since no participant prepares it.
 
 use meridian_model::feed::BACKDATED_MAX;
-use meridian_model::{Endpoint, GroupId, Identity, Outcome, Verdict};
+use meridian_model::{Endpoint, GroupId, Identity, Invalid, Outcome, Verdict, WalletId};
 use meridian_protocol::ports::{Book, Decision, Serial};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{
@@ -211,7 +211,8 @@ impl<B: Book> Leader<'_, B> {
         let Ok(at) = attempt.participants.binary_search_by_key(&participant, |p| p.group) else {
             return;
         };
-        if attempt.ending.is_some() || attempt.participants[at].prepared {
+        let Participant { prepared, has_objected, .. } = attempt.participants[at];
+        if attempt.ending.is_some() || prepared || has_objected {
             return;
         }
         if matches!(vote, Vote::Prepared(_) | Vote::Upheld(_) | Vote::Claimed { .. })
@@ -227,6 +228,7 @@ impl<B: Book> Leader<'_, B> {
             }
             if attempt.is_careful
                 && attempt.payers_missing == 0
+                && attempt.objection.is_none()
                 && self.ledger.passes_parity(underway.is_intact())
             {
                 let (id, view) = (self.ledger.own(serial), underway.view());
@@ -239,10 +241,14 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         match vote {
+            // A participant that has objected stays missing.
             Vote::Claimed { .. } if attempt.is_trial && attempt.payers_missing == 0 => {
                 self.abort(serial, Ending::Passed);
             }
-            Vote::Claimed { .. } => {}
+            Vote::Claimed { .. } => {
+                attempt.participants[at].has_funds = true;
+                self.review_objection(serial);
+            }
             // It can only be what a later attempt has posted.
             Vote::Prepared(_) | Vote::Upheld(_) if attempt.is_trial => {
                 self.abort(serial, Ending::Retry)
@@ -254,6 +260,8 @@ impl<B: Book> Leader<'_, B> {
                 attempt.raise_timestamp(stamp);
                 if attempt.has_all_votes() {
                     self.conclude(serial);
+                } else if attempt.objection.is_some() {
+                    self.review_objection(serial);
                 }
             }
             Vote::Fenced if attempt.inherited => self.abort(serial, Ending::Retry),
@@ -289,12 +297,36 @@ impl<B: Book> Leader<'_, B> {
                 underway.expect("it is open").backing = FundsCheck::Wanted;
                 self.abort(serial, Ending::Lost);
             }
-            Vote::Declined { wallet, at, reason } => {
+            Vote::Declined { wallet, at: timestamp, reason } => {
                 self.lane.turn.counters.remote_declines += 1;
-                let outcome = Outcome::declined(at, wallet, reason);
-                self.abort(serial, Ending::Declined(outcome));
+                let outcome = Outcome::declined(timestamp, wallet, reason);
+                self.count_against(serial, at, wallet, Ending::Declined(outcome));
+            }
+            Vote::Invalid(why @ Invalid::Overflow { wallet }) => {
+                self.count_against(serial, at, wallet, Ending::Invalid(why))
             }
             Vote::Invalid(why) => self.abort(serial, Ending::Invalid(why)),
+        }
+    }
+
+    /// The participant at this place would end it because of `wallet`. See [`crate::leader::payers_first`].
+    fn count_against(&mut self, serial: Serial, at: usize, wallet: WalletId, ending: Ending) {
+        let Coordinator { attempts, transfers, .. } = &mut self.leadership.coordinator;
+        let attempt = attempts.get_mut(serial).expect("it is open");
+        if transfers[attempt.transfer].transfer.payers().any(|it| it == wallet) {
+            return self.abort(serial, ending);
+        }
+        (attempt.participants[at].has_funds, attempt.participants[at].has_objected) = (true, true);
+        attempt.objection.get_or_insert_with(|| Box::new(ending));
+        self.review_objection(serial);
+    }
+
+    fn review_objection(&mut self, serial: Serial) {
+        let Coordinator { attempts, transfers, .. } = &self.leadership.coordinator;
+        let attempt = attempts.get(serial).expect("it is open");
+        let transfer = &transfers[attempt.transfer].transfer;
+        if let Some(ending) = attempt.objection_that_stands(transfer, self.ledger.sharding) {
+            self.abort(serial, ending);
         }
     }
 

@@ -35,8 +35,7 @@ impl FundsCheck {
     /// For a transfer that has just come, and has these postings in its owner's group.
     #[inline(always)]
     pub fn of(transfer: &Transfer, postings: &[Posting]) -> Self {
-        let debits = transfer.legs.iter().filter(|leg| leg.change < 0).count();
-        let pays_here = debits == postings.iter().filter(|it| it.change < 0).count();
+        let pays_here = transfer.payers().count() == postings.iter().filter(|it| it.pays()).count();
         if pays_here { Self::Shown } else { Self::Unknown }
     }
 }

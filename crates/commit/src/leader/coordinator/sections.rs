@@ -503,11 +503,10 @@ impl<B: Book> Leader<'_, B> {
             let party = &mut section.lists.parties[usize::from(share.party)];
             party.votes_missing -= u16::from(!share.has_voted);
             participants.push(Participant {
-                group: party.group,
                 sent: Some(party.sent),
-                is_payer_missing: false,
                 prepared: share.has_voted,
                 position: party.position_of(share),
+                ..Participant::new(party.group, false)
             });
         }
         participants.sort_unstable_by_key(|it| it.group);

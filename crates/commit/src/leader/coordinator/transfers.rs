@@ -198,8 +198,12 @@ impl<B: Book> Leader<'_, B> {
     /// A decline that would be logged too far above its timestamp waits for a later one.
     fn rule_own(&self, underway: &PendingTransfer) -> EscrowVerdict {
         let earliest = self.leadership.stamp_above_floor(underway.stamp) - BACKDATED_MAX;
-        match self.rule(underway.claim_request()) {
+        let asked = underway.claim_request();
+        match self.rule(asked) {
             EscrowVerdict::DeclineAt(_, at) if at < earliest => EscrowVerdict::Wait,
+            ruling if !asked.is_backed && self.is_payees_objection(ruling, asked) => {
+                EscrowVerdict::Unbacked
+            }
             ruling => ruling,
         }
     }

@@ -5,6 +5,7 @@ mod features;
 mod full_batches;
 mod limits;
 mod mixed;
+mod payers_first;
 mod races;
 mod rejections;
 mod replacing;
