@@ -228,6 +228,10 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
         Invalid::Labels => plain(Kind::Labels),
         Invalid::Name => plain(Kind::Name),
         Invalid::ReadDenied { wallet } => naming(Kind::ReadDenied, wallet),
+        Invalid::Hidden => plain(Kind::Hidden),
+        Invalid::OtherCurrency { wallet, expected } => {
+            pb::Invalid { expected: expected.to_string(), ..naming(Kind::WrongCurrency, wallet) }
+        }
         Invalid::DiskFull
         | Invalid::NameTaken { .. }
         | Invalid::OverLimit
@@ -268,6 +272,9 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
         Kind::Terms => Invalid::Terms,
         Kind::OtherTerms => Invalid::OtherTerms { wallet },
         Kind::UnknownWallet => Invalid::UnknownWallet { wallet },
+        Kind::WrongCurrency if wire.holds.is_empty() => {
+            Invalid::OtherCurrency { wallet, expected: wire.expected.parse().ok()? }
+        }
         Kind::WrongCurrency => Invalid::WrongCurrency {
             wallet,
             holds: wire.holds.parse().ok()?,
@@ -295,6 +302,7 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
         Kind::Labels => Invalid::Labels,
         Kind::Name => Invalid::Name,
         Kind::ReadDenied => Invalid::ReadDenied { wallet },
+        Kind::Hidden => Invalid::Hidden,
         Kind::Cursor => Invalid::Cursor,
         Kind::OtherPartition => Invalid::OtherPartition,
         Kind::HistoryLost if wire.may_be_sound => {

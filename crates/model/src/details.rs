@@ -77,11 +77,11 @@ impl LineDetails {
         self.original.filter(|_| lacks && self.kind != LineKind::Refund)
     }
 
-    /// Takes what it lacks from the same wallet's line for its hold.
-    pub fn inherit(&mut self, hold: Self) {
-        self.counterparty = self.counterparty.or(hold.counterparty);
+    /// Takes what it lacks from what its hold passes on.
+    pub fn inherit(&mut self, counterparty: Option<WalletId>, reference: &str) {
+        self.counterparty = self.counterparty.or(counterparty);
         if self.reference.is_empty() {
-            self.reference = hold.reference;
+            self.reference = reference.into();
         }
     }
 }

@@ -548,4 +548,9 @@ pub enum Invalid {
     NameTaken { wallet: WalletId },
     #[error("this token may not read wallet {wallet}")]
     ReadDenied { wallet: WalletId },
+    /// These two are only in an answer, to a token that may not see the whole error.
+    #[error("the request does not fit a wallet or an operation that this token may not read")]
+    Hidden,
+    #[error("wallet {wallet} does not hold {expected}")]
+    OtherCurrency { wallet: WalletId, expected: Currency },
 }

@@ -200,7 +200,7 @@ pub enum Verdict {
     },
 }
 
-/// The rule that a declined transfer met. If it met several, any one is given. The numbers are on disk.
+/// The rule that a declined transfer met. One about a payer goes before one about a payee. The numbers are on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 pub enum Reason {
@@ -221,6 +221,8 @@ pub enum Reason {
     Cap = 9,
     /// The debit or hold would have passed the wallet's limit on debits.
     Limit = 10,
+    /// Only in an answer, to a token that may not see the reason. No ledger has it.
+    Hidden = 11,
 }
 
 impl Reason {
@@ -237,6 +239,7 @@ impl Reason {
             Self::NotEmpty => "not-empty",
             Self::Cap => "cap",
             Self::Limit => "limit",
+            Self::Hidden => "hidden",
         }
     }
 

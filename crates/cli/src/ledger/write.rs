@@ -112,6 +112,7 @@ pub fn why_declined(wallet: WalletId, reason: Option<Reason>) -> String {
         Some(Reason::Limit) => {
             format!("it would have passed the limit on debits of wallet {wallet}")
         }
+        Some(Reason::Hidden) => "it was declined for a reason that this token may not see".into(),
         None => format!("wallet {wallet} did not allow it"),
     }
 }

@@ -107,11 +107,13 @@ impl Site {
         }
         let ok = StatusCode::OK;
         match request.uri().path() {
-            "/metrics" | "/overview.json" if !permit.reads_all() => respond(
-                StatusCode::FORBIDDEN,
-                TEXT,
-                "this token may read only some wallets: try /find\n",
-            ),
+            "/metrics" | "/overview.json" if !permit.may_see(crate::service::Fact::Cluster) => {
+                respond(
+                    StatusCode::FORBIDDEN,
+                    TEXT,
+                    "this token may read only some wallets: try /find\n",
+                )
+            }
             "/metrics" => {
                 let page = metrics::render(&self.node, self.console.backup.as_ref()).await;
                 respond(ok, "text/plain; version=0.0.4", page)

@@ -14,7 +14,7 @@ use arc_swap::ArcSwap;
 use meridian_api::status_of;
 use meridian_cluster::{Change, ClusterFile, Grant, Role, TokenHash, Wallets, epoch_of, hash_of};
 use meridian_model::{
-    Identity, Invalid, Kind, Outcome, PlainTransfer, Refusal, Request, Transfer, Verdict, WalletId,
+    Identity, Invalid, Kind, PlainTransfer, Refusal, Request, Transfer, WalletId,
 };
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -23,6 +23,7 @@ use tonic::Status;
 use super::meters::{Caller, Share};
 use super::methods::Rules;
 use super::scope::{Scope, WalletSet};
+use super::visibility::Fact;
 use crate::port::TokenId;
 
 /// Why a call has no permit, or has one no longer.
@@ -63,9 +64,9 @@ pub struct Permit {
     pub share: Share,
     /// Of the token, if it has one.
     pub hash: Option<TokenHash>,
-    scope: Option<Scope>,
-    /// Without a list it may read every wallet.
-    reads: Option<WalletSet>,
+    pub(super) scope: Option<Scope>,
+    /// Without a list it may read every wallet. Only [`Permit::may_see`] asks this.
+    pub(super) reads: Option<WalletSet>,
     /// Its postings may pass a limit or a freeze.
     is_privileged: bool,
     expires: Option<u32>,
@@ -137,7 +138,7 @@ impl Permit {
     }
 
     pub fn check_rules(&self, rules: &Rules) -> Result<(), Status> {
-        if !self.reads_all() && !rules.heeds_read_limits {
+        if !self.may_see(Fact::Cluster) && !rules.heeds_read_limits {
             let why =
                 format!("`{}` may read only some wallets, and this call tells of all", self.name);
             return Err(Status::permission_denied(why));
@@ -156,36 +157,6 @@ impl Permit {
             return Err(Status::permission_denied(why));
         }
         Ok(())
-    }
-
-    #[inline]
-    pub fn reads_all(&self) -> bool {
-        self.reads.is_none()
-    }
-
-    #[inline]
-    pub fn may_read(&self, wallet: WalletId) -> bool {
-        self.reads.as_ref().is_none_or(|reads| reads.contains(wallet))
-    }
-
-    /// What became of the ids that it may use.
-    pub fn may_look_up(&self, owner: WalletId) -> bool {
-        self.may_read(owner) || self.scope.as_ref().is_some_and(|it| it.owners.contains(owner))
-    }
-
-    /// A decline tells of the wallet that it names, so it is not shown to those that it would have paid.
-    pub fn may_see(&self, transfer: &Transfer, outcome: Outcome) -> bool {
-        self.may_look_up(transfer.identity.owner)
-            || match outcome.verdict {
-                Verdict::Confirmed => transfer.legs.iter().any(|leg| self.may_read(leg.wallet)),
-                Verdict::Declined { wallet } => self.may_read(wallet),
-            }
-    }
-
-    pub fn check_reads(&self, wallets: &[WalletId]) -> Result<(), Invalid> {
-        let Some(reads) = &self.reads else { return Ok(()) };
-        let denied = wallets.iter().find(|&&wallet| !reads.contains(wallet));
-        denied.map_or(Ok(()), |&wallet| Err(Invalid::ReadDenied { wallet }))
     }
 
     /// Every request that can move money or change terms passes here, whichever way it came. So does every read

@@ -10,32 +10,28 @@ use meridian_model::{
 };
 use meridian_time::Span;
 
-use super::exchange::WideReads;
+use super::exchange::Retagged;
 use super::meters::Caller;
 use super::pile::{Pile, SmallPile};
+use super::visibility::Fact;
 use crate::lane::Outlet;
 
 /// What the requests of a pile have in common, besides their lane.
 #[derive(Clone, Copy)]
-enum Sort {
-    Prompt,
-    Limited(Metered),
-    /// The same, among the [`WideReads`].
-    Wide(Metered),
+struct Sort {
+    limit: Option<Metered>,
+    /// They are among the [`Retagged`].
+    is_retagged: bool,
 }
 
 impl Sort {
     fn number(self) -> usize {
-        match self {
-            Self::Prompt => 0,
-            Self::Limited(kind) => 1 + 2 * kind as usize,
-            Self::Wide(kind) => 2 + 2 * kind as usize,
-        }
+        2 * self.limit.map_or(0, |kind| 1 + kind as usize) + usize::from(self.is_retagged)
     }
 
     fn all() -> impl Iterator<Item = Self> {
-        let limited = Metered::ALL.into_iter().flat_map(|it| [Self::Limited(it), Self::Wide(it)]);
-        [Self::Prompt].into_iter().chain(limited)
+        let limits = [None].into_iter().chain(Metered::ALL.map(Some));
+        limits.flat_map(|limit| [false, true].map(|is_retagged| Self { limit, is_retagged }))
     }
 }
 
@@ -43,7 +39,7 @@ impl Sort {
 pub struct Deal<'a> {
     pub caller: &'a Caller,
     pub outlet: &'a Outlet,
-    pub wide: &'a mut Option<Box<WideReads>>,
+    pub retagged: &'a mut Option<Box<Retagged>>,
     /// How many are transfers, reads and operations.
     pub counts: [usize; 3],
     /// How long the newest of them lay in sockets.
@@ -93,10 +89,13 @@ impl<L: Fn(Option<WalletId>) -> usize, K: FnMut(&Request) -> Option<Metered>> It
 {
     #[inline(always)]
     fn small(&mut self, tag: u64, request: SmallRequest, conditions: Conditions) {
+        let permit = &self.deal.caller.permit;
+        let sees_all = permit.may_see(Fact::Cluster);
         let is_permitted = match request {
-            SmallRequest::Read(_) => self.deal.caller.permit.reads_all(),
+            SmallRequest::Read(_) => sees_all,
             SmallRequest::Transfer(transfer) => {
-                self.deal.caller.permit.check_plain(transfer).is_ok()
+                permit.check_plain(transfer).is_ok()
+                    && (sees_all || !permit.has_several_suspects(transfer.legs.iter().copied()))
             }
         };
         if !self.takes_small || !is_permitted {
@@ -125,16 +124,16 @@ impl<L: Fn(Option<WalletId>) -> usize, K: FnMut(&Request) -> Option<Metered>> It
             (_, Some(refusal)) => return self.failed.push((tag, Reply::Failed(refusal.into()))),
             (Ok(request), None) => request,
         };
-        let sort = match ((self.kind_of)(&request), &request) {
-            (None, _) => Sort::Prompt,
-            (Some(kind), Request::Balances { wallets, .. })
-                if wallets.len() > SMALL_READ_WALLETS =>
-            {
-                tag = self.deal.wide.get_or_insert_with(WideReads::new).add(tag, wallets.len());
-                Sort::Wide(kind)
-            }
-            (Some(kind), _) => Sort::Limited(kind),
+        let limit = (self.kind_of)(&request);
+        let is_retagged = match &request {
+            Request::Balances { wallets, .. } => wallets.len() > SMALL_READ_WALLETS,
+            Request::Transfer(transfer) => permit.must_keep(transfer),
+            _ => false,
         };
+        if is_retagged {
+            tag = self.deal.retagged.get_or_insert_with(Retagged::new).add(tag, &request);
+        }
+        let sort = Sort { limit, is_retagged };
         let (lane, conditions) = ((self.lane_for)(request.first_wallet()), self.aged(conditions));
         let (at, share) =
             (sort.number() * self.small.len() + lane, self.share(self.deal.counts[2]));
@@ -142,12 +141,12 @@ impl<L: Fn(Option<WalletId>) -> usize, K: FnMut(&Request) -> Option<Metered>> It
             self.piles.resize_with(at + 1, Pile::default);
         }
         let pile = &mut self.piles[at];
-        if pile.is_empty() && !matches!(sort, Sort::Wide(_)) {
+        if pile.is_empty() && !is_retagged {
             pile.reserve(share);
         }
         pile.push(tag, request, conditions);
         // The widest transfers go one by one, so that ordinary ones can pass between them.
-        let is_wide = matches!(sort, Sort::Limited(Metered::WideTransfer));
+        let is_wide = limit == Some(Metered::WideTransfer);
         if pile.weight >= if is_wide { LEGS_MAX / 8 } else { SUBMISSION_WEIGHT } {
             self.submit(sort, lane);
         }
@@ -187,17 +186,13 @@ impl<L, K> Dealer<'_, L, K> {
     fn submit(&mut self, sort: Sort, lane: usize) {
         let pile = self.piles.get_mut(sort.number() * self.small.len() + lane).map(std::mem::take);
         let Some(pile) = pile.filter(|it| !it.is_empty()) else { return };
-        let Deal { caller, outlet, wide, transit, .. } = &self.deal;
-        let outlet = match (sort, &**wide) {
-            (Sort::Wide(_), Some(wide)) => wide.outlet(),
-            _ => outlet,
-        };
+        let Deal { caller, outlet, retagged, transit, .. } = &self.deal;
+        let outlet =
+            retagged.as_ref().filter(|_| sort.is_retagged).map_or(*outlet, |it| it.outlet());
         let submission = pile.into_submission(outlet, caller.permit.id).after(*transit);
-        match sort {
-            Sort::Prompt => caller.meters.lanes.submit(lane, submission),
-            Sort::Limited(kind) | Sort::Wide(kind) => {
-                self.refused += caller.submit(kind, lane, submission)
-            }
+        match sort.limit {
+            None => caller.meters.lanes.submit(lane, submission),
+            Some(kind) => self.refused += caller.submit(kind, lane, submission),
         }
     }
 

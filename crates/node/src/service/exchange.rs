@@ -21,14 +21,14 @@ use futures_util::{FutureExt, Stream, StreamExt};
 use meridian_api::{AnswersBuilder, Malformed, Spacing, Transit, pb};
 use meridian_cluster::Role;
 use meridian_model::limits::{ITEM_BYTES, Limit, PAUSE_MAX, SUBMISSION_WEIGHT, UNANSWERED_ITEMS};
-use meridian_model::{Refusal, Replies};
+use meridian_model::{AskedLeg, Leg, Refusal, Replies, Request, Transfer};
 use meridian_time::Monotonic;
 use slab::Slab;
 use tokio::sync::mpsc;
 use tokio::time::Sleep;
 use tonic::{Status, Streaming};
 
-use super::access::Denial;
+use super::access::{Denial, Permit};
 use super::dealer::Deal;
 use super::door::{self, Kind, Pass, Work};
 use super::meters::Caller;
@@ -47,7 +47,7 @@ pub struct Exchange {
     held: Option<Box<pb::Batch>>,
     replies: Mailbox,
     token_end: BoxFuture<'static, Denial>,
-    wide: Option<Box<WideReads>>,
+    retagged: Option<Box<Retagged>>,
     /// Replies taken from a channel that did not fit in the last message.
     unpacked: Replies,
     unanswered: usize,
@@ -78,13 +78,19 @@ impl Mailbox {
     }
 }
 
-/// Reads whose answers may be large. They travel under tags of our own, so that the memory of each
-/// is known when it is answered: a client's tags need not differ.
-pub struct WideReads {
+/// Items of which something must be known when they are answered: the memory of a wide read, or a write whose reply
+/// is to be [redacted](Permit::redact). They travel under tags of our own, since a client's tags need not differ.
+pub struct Retagged {
     replies: Mailbox,
-    /// The client's tag and the bytes, by our tag.
-    waiting: Slab<(u64, usize)>,
+    /// By our tag.
+    waiting: Slab<Kept>,
     bytes: usize,
+}
+
+struct Kept {
+    tag: u64,
+    bytes: usize,
+    write: Option<Box<Transfer>>,
 }
 
 impl Exchange {
@@ -97,7 +103,7 @@ impl Exchange {
             end: None,
             held: None,
             replies: Mailbox::new(),
-            wide: None,
+            retagged: None,
             unpacked: Replies::default(),
             unanswered: 0,
             pass: None,
@@ -185,10 +191,10 @@ impl Exchange {
         let sent_micros = batches.iter().map(|batch| batch.sent_micros).max().unwrap_or(0);
         let transit = self.transit.of(sent_micros, Monotonic::ZERO + self.opened.elapsed().into());
         let shut_out = self.knock(&batches, items).err();
-        let Self { caller, replies, wide, .. } = self;
+        let Self { caller, replies, retagged, .. } = self;
         let (lanes, full) = (&*caller.meters.lanes, self.unanswered >= UNANSWERED_ITEMS);
         let (outlet, refusal) = (&replies.outlet, full.then_some(FULL).or(shut_out));
-        let mut dealer = Deal { caller, outlet, wide, counts, transit, refusal }.dealer();
+        let mut dealer = Deal { caller, outlet, retagged, counts, transit, refusal }.dealer();
         for batch in batches {
             let older =
                 if batch.sent_micros == 0 { 0 } else { (sent_micros - batch.sent_micros) / 1_000 };
@@ -222,12 +228,14 @@ impl Exchange {
                 self.unanswered -= 1;
             } else if let Some((tag, reply)) = self.unpacked.pop() {
                 self.pass.take().inspect(|&pass| door::finish(Instant::now(), pass, &reply));
-                answers.push(tag, reply);
+                answers.push(tag, self.caller.permit.redact(None, reply));
                 self.unanswered -= 1;
             } else if let Poll::Ready(Some(replies)) = self.replies.receiver.poll_recv(context) {
                 replies.fetch();
                 self.unpacked = replies;
-            } else if let Some(replies) = self.wide.as_mut().and_then(|it| it.answered(context)) {
+            } else if let Some(replies) =
+                self.retagged.as_mut().and_then(|it| it.answered(&self.caller.permit, context))
+            {
                 self.unpacked = replies;
             } else {
                 self.unpacked = Replies::default();
@@ -237,11 +245,12 @@ impl Exchange {
     }
 
     fn recharge(&mut self) {
-        let wide = self.wide.as_ref().map_or(0, |wide| {
-            wide.bytes + wide.waiting.capacity() * size_of::<(u64, usize, usize)>()
-        });
+        let retagged = self
+            .retagged
+            .as_ref()
+            .map_or(0, |it| it.bytes + it.waiting.capacity() * size_of::<(usize, Kept)>());
         let held = self.held.as_ref().map_or(0, |batch| batch.bytes());
-        self.charge.set(ITEM_BYTES * self.unanswered + wide + held);
+        self.charge.set(ITEM_BYTES * self.unanswered + retagged + held);
     }
 }
 
@@ -251,7 +260,7 @@ fn checked(batch: Result<pb::Batch, Status>) -> Result<pb::Batch, Status> {
     Ok(batch)
 }
 
-impl WideReads {
+impl Retagged {
     pub fn new() -> Box<Self> {
         Box::new(Self { replies: Mailbox::new(), waiting: Slab::new(), bytes: 0 })
     }
@@ -261,21 +270,28 @@ impl WideReads {
     }
 
     /// Returns our own tag for it.
-    pub fn add(&mut self, tag: u64, wallets: usize) -> u64 {
-        let bytes = wallets * size_of::<i64>();
+    pub fn add(&mut self, tag: u64, request: &Request) -> u64 {
+        let (bytes, write) = match request {
+            Request::Balances { wallets, .. } => (wallets.len() * size_of::<i64>(), None),
+            Request::Transfer(it) => {
+                let legs = it.legs.len() * (size_of::<Leg>() + size_of::<AskedLeg>());
+                (ITEM_BYTES + legs + it.memo.bytes().len(), Some(Box::new(it.clone())))
+            }
+            _ => (0, None),
+        };
         self.bytes += bytes;
-        self.waiting.insert((tag, bytes)) as u64
+        self.waiting.insert(Kept { tag, bytes, write }) as u64
     }
 
     /// Under their client's tags again.
-    fn answered(&mut self, context: &mut Context) -> Option<Replies> {
+    fn answered(&mut self, permit: &Permit, context: &mut Context) -> Option<Replies> {
         let Poll::Ready(Some(replies)) = self.replies.receiver.poll_recv(context) else {
             return None;
         };
         let retag = |(ours, reply)| {
-            let (tag, bytes) = self.waiting.remove(ours as usize);
+            let Kept { tag, bytes, write } = self.waiting.remove(ours as usize);
             self.bytes -= bytes;
-            (tag, reply)
+            (tag, permit.redact(write.as_deref(), reply))
         };
         Some(replies.into_each().map(retag).collect())
     }

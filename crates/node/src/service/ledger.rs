@@ -15,8 +15,8 @@ use super::exchange::Exchange;
 use super::long::{LongReads, Parts, empty_audit_part};
 use super::meters::Caller;
 use super::open::open_wallets;
+use super::snapshot::Snapshot;
 use super::totals::Totals;
-use super::wallets::Snapshot;
 use crate::Node;
 
 type Call<T> = tonic::Request<T>;
@@ -53,10 +53,11 @@ async fn write(
     left: Deadline,
     seen: i64,
 ) -> Answer<pb::TransferReply> {
+    let kept = caller.permit.must_keep(&transfer).then(|| transfer.clone());
     let request = Request::Transfer(transfer);
-    let allowed = caller.permit.check_request(&request);
-    allowed.map_err(denied)?;
-    transfer_reply(caller.ask_within(request, left, seen).await).map(Response::new)
+    caller.permit.check_request(&request).map_err(denied)?;
+    let reply = caller.ask_within(request, left, seen).await;
+    transfer_reply(caller.permit.redact(kept.as_ref(), reply)).map(Response::new)
 }
 
 pub fn transfer_reply(reply: Reply) -> Result<pb::TransferReply, Status> {

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use meridian_api::{Cursors, Period, RowCursors, journal_parts, last_audit_parts, pb, status_of};
 use meridian_cluster::{ClusterFile, Role};
 use meridian_engine::feed::{Merge, in_pages};
@@ -30,6 +30,7 @@ use super::ledger::failure;
 use super::meters::Caller;
 use super::progress::{Part, Progress};
 use super::readers::{Reader, Readers};
+use super::snapshot::pick;
 use crate::lane::Lanes;
 use crate::port::{Charge, Place};
 use crate::service::page_size::PageSize;
@@ -175,22 +176,6 @@ pub async fn ask_patiently(lanes: &Lanes, caller: Option<&Caller>, request: Requ
     }
 }
 
-/// For a read of that wallet, or else of all. A strong one must be confirmed by the groups that it reads,
-/// and a stale one must not be from before the wallet was opened.
-pub async fn pick_timestamp(
-    lanes: &Lanes,
-    caller: Option<&Caller>,
-    wallet: Option<WalletId>,
-    at: ReadAt,
-) -> Result<Timestamp, Status> {
-    let needs_wallet = matches!(at, ReadAt::Strong | ReadAt::Stale(_));
-    let wallets: Few<_> = wallet.filter(|_| needs_wallet).into_iter().collect();
-    match ask(lanes, caller, Request::Balances { wallets, at }).await {
-        Reply::Balances { timestamp, .. } => Ok(timestamp),
-        other => Err(failure(other)),
-    }
-}
-
 /// For a timestamp that is so far `ahead`. Where regions are too far apart to pick any within a second, a late
 /// answer is better than none.
 pub fn timestamp_wait(round_trip: Duration, ahead: Duration) -> Duration {
@@ -287,7 +272,8 @@ impl LongReads {
             _ => Duration::ZERO,
         };
         let due = began + timestamp_wait(self.lanes.farthest_region(), ahead);
-        let at = in_time(due, pick_timestamp(&self.lanes, caller.as_ref(), wallet, at)).await?;
+        let picked = pick(|it| ask(&self.lanes, caller.as_ref(), it), wallet.as_slice(), at);
+        let at = in_time(due, picked.map_err(failure)).await?;
         Ok(LongRead {
             reader,
             at,
@@ -313,7 +299,7 @@ pub struct LongRead {
     pub at: Timestamp,
     began: Instant,
     pub progress: Arc<Progress>,
-    caller: Option<Caller>,
+    pub caller: Option<Caller>,
     reader: Option<Arc<Reader>>,
     thread: Handle,
     page_size: Option<PageSize>,

@@ -22,6 +22,7 @@ mod find;
 mod gate;
 mod head;
 mod history;
+mod inherited;
 mod json;
 mod ledger;
 mod long;
@@ -36,9 +37,11 @@ mod readers;
 pub mod rig;
 mod scope;
 mod session;
+mod snapshot;
 mod statement;
 mod totals;
 mod unary;
+mod visibility;
 mod wallets;
 
 use std::cell::Cell;
@@ -61,6 +64,7 @@ use gate::check_room;
 pub use json::console::ConsoleReads;
 use meters::Meters;
 use unary::Desk;
+pub use visibility::Fact;
 
 use crate::Node;
 use crate::pace::{spawn_for_callers, spawn_runtime};

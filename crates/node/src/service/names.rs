@@ -4,7 +4,6 @@ use std::sync::OnceLock;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{Malformed, pb, status_of};
-use meridian_cluster::Role;
 use meridian_model::limits::PAGE_ROWS;
 use meridian_model::{
     Failure, GroupId, Invalid, NAMED_WALLETS, NAMES_MAX, NameOpening, NamedWallet, Page, ReadAt,
@@ -17,7 +16,8 @@ use super::deadline::Deadline;
 use super::ledger::failure;
 use super::long::ask_patiently;
 use super::meters::Caller;
-use super::wallets::Snapshot;
+use super::snapshot::{Snapshot, pick};
+use super::visibility::Fact;
 use crate::lane::Lanes;
 
 const REQUESTS_AT_ONCE: usize = 64;
@@ -78,7 +78,7 @@ struct Resolver {
     deadline: Deadline,
     seen: i64,
     sharding: Sharding,
-    /// That of the call's first strong read. A scan at any newer one would wait for a further entry in its group's log.
+    /// The first that the call has picked. A scan at any newer one would wait for a further entry in its group's log.
     shared_snapshot: OnceLock<Timestamp>,
 }
 
@@ -109,14 +109,18 @@ impl Resolver {
         {
             return Ok(found);
         }
-        let wallets = [wallet].into_iter().collect();
-        match self.ask(Request::Balances { wallets, at: ReadAt::Strong }).await {
-            Reply::Balances { timestamp, .. } => {
-                self.shared_snapshot.get_or_init(|| timestamp);
-                self.look_up_at(wallet, timestamp).await
-            }
-            other => Lookup::of_failure(other),
+        let mut found = Lookup::NoWallet;
+        // An undecided transfer must not hold up the name of its payee.
+        for at in [ReadAt::Unblocked, ReadAt::Strong] {
+            found = match pick(|it| self.ask(it), &[wallet], at).await {
+                Ok(timestamp) => {
+                    self.shared_snapshot.get_or_init(|| timestamp);
+                    return self.look_up_at(wallet, timestamp).await;
+                }
+                Err(failed) => Lookup::of_failure(failed)?,
+            };
         }
+        Ok(found)
     }
 
     async fn look_up_at(&self, wallet: WalletId, at: Timestamp) -> Result<Lookup, Status> {
@@ -161,10 +165,9 @@ pub async fn resolve(
         return Err(status_of(Invalid::Oversized));
     }
     names.iter().try_for_each(|name| check_name(name)).map_err(status_of)?;
-    // A payer must be able to find those whom it pays.
     let (permit, mut wallets) = (caller.permit.clone(), wallets);
-    wallets.retain(|&wallet| permit.may_read(wallet));
-    let is_shown = |it: &NamedWallet| permit.may_read(it.wallet) || permit.role != Role::Auditor;
+    wallets.retain(|&wallet| permit.may_see(Fact::Wallet(wallet)));
+    let is_shown = |it: &NamedWallet| permit.may_see(Fact::Name(it.wallet));
     let resolver = &Resolver { caller, deadline, seen, sharding, shared_snapshot: OnceLock::new() };
     let by_name = stream::iter(names).map(|it| resolver.by_name(it)).buffered(REQUESTS_AT_ONCE);
     let by_number = stream::iter(wallets).map(|it| resolver.by_number(it));

@@ -10,7 +10,8 @@ use tokio::sync::Mutex;
 use tonic::Status;
 
 use super::ledger::failure;
-use super::long::{ask_patiently, pick_timestamp};
+use super::long::ask_patiently;
+use super::snapshot::pick;
 use crate::lane::Lanes;
 use crate::port::Place;
 
@@ -48,7 +49,7 @@ pub async fn open_wallets(
     if requests.is_empty() {
         // It has read nothing, so no group need confirm its timestamp.
         let now = meridian_model::ReadAt::Stale(meridian_time::Span::ZERO);
-        let timestamp = pick_timestamp(lanes, None, None, now).await?.as_nanos();
+        let timestamp = pick(|it| lanes.ask(it), &[], now).await.map_err(failure)?.as_nanos();
         return Ok(pb::OpenWalletsReply { timestamp, ..Default::default() });
     }
     let count = requests.len();

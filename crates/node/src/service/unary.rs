@@ -16,7 +16,7 @@ use bytes::BufMut;
 use meridian_api::{SICK_HEADER, pb};
 use meridian_http2::Field;
 use meridian_model::limits::{Metered, SUBMISSION_WEIGHT};
-use meridian_model::{Conditions, Failure, Refusal, Reply, Request};
+use meridian_model::{Conditions, Failure, Refusal, Reply, Request, Transfer};
 use meridian_time::Timestamp;
 use prost::Message;
 use slab::Slab;
@@ -33,6 +33,7 @@ use super::ledger::{balances_reply, transfer_reply};
 use super::pile::Piles;
 use super::session::Outgoing;
 use super::tell_if_sick;
+use super::visibility::Fact;
 use crate::lane::Lanes;
 use crate::port::{Charge, TokenId};
 
@@ -68,9 +69,16 @@ impl Method {
 
     /// A token that has ended, or a debit that it may not make, is left to the long way, which says so.
     #[inline]
-    pub fn decode_for(self, permit: &Permit, body: &[u8]) -> Option<Decoded> {
+    pub fn decode_for(self, permit: &Arc<Permit>, body: &[u8]) -> Option<Decoded> {
         permit.check_live().ok()?;
-        self.decode(body).filter(|decoded| permit.check_request(&decoded.request).is_ok())
+        let mut decoded =
+            self.decode(body).filter(|it| permit.check_request(&it.request).is_ok())?;
+        if let Request::Transfer(transfer) = &decoded.request
+            && !permit.may_see(Fact::Cluster)
+        {
+            decoded.limited = Some(Box::new((permit.clone(), transfer.clone())));
+        }
+        Some(decoded)
     }
 
     /// `None` unless the body is exactly one valid message, to which no limit applies for a payer.
@@ -93,15 +101,22 @@ impl Method {
                 (wire.seen, wire.try_into().ok()?)
             }
         };
-        matches!(Metered::of(&request, |_| true), None | Some(Metered::Small))
-            .then_some(Decoded { request, seen: Timestamp::from_nanos(seen) })
+        matches!(Metered::of(&request, |_| true), None | Some(Metered::Small)).then_some(Decoded {
+            request,
+            seen: Timestamp::from_nanos(seen),
+            limited: None,
+        })
     }
 }
 
 pub struct Decoded {
     request: Request,
     seen: Timestamp,
+    limited: Limited,
 }
+
+/// For a write whose reply is to be [redacted](Permit::redact).
+type Limited = Option<Box<(Arc<Permit>, Transfer)>>;
 
 /// A call that waits for its reply. It is charged until that has been sent, even if the caller has
 /// cancelled it, which is what bounds a desk.
@@ -151,7 +166,7 @@ async fn serve(
     lanes: Arc<Lanes>,
     under_way: Arc<AtomicUsize>,
 ) {
-    let (mut replies, mut waiting) = (Mailbox::new(), Slab::<Waiting>::new());
+    let (mut replies, mut waiting) = (Mailbox::new(), Slab::<(Waiting, Limited)>::new());
     let (mut came, mut piles) = (Vec::new(), vec![Piles::default(); lanes.count()]);
     loop {
         tokio::select! {
@@ -164,9 +179,9 @@ async fn serve(
                 while let Some(token) = came.last().map(|it| it.2.token) {
                     let own = came.drain(came.partition_point(|it| it.2.token < token)..);
                     let most = own.len();
-                    for (Decoded { request, seen }, millis_left, call) in own {
+                    for (Decoded { request, seen, limited }, millis_left, call) in own {
                         let piles = &mut piles[lane_for(request.first_wallet())];
-                        piles.push(waiting.insert(call) as u64, request, Conditions { millis_left, seen }, most);
+                        piles.push(waiting.insert((call, limited)) as u64, request, Conditions { millis_left, seen }, most);
                     }
                     for (lane, piles) in piles.iter_mut().enumerate() {
                         piles.take(&replies.outlet, token).for_each(|it| lanes.submit(lane, it.among(arrivals)));
@@ -177,8 +192,12 @@ async fn serve(
                 under_way.fetch_sub(answered.len(), Relaxed);
                 let (is_sick, now) = (lanes.are_best_avoided(), Instant::now());
                 for (tag, reply) in answered.into_each() {
-                    let call = waiting.remove(tag as usize);
+                    let (call, limited) = waiting.remove(tag as usize);
                     door::finish(now, call.pass, &reply);
+                    let reply = match limited.as_deref() {
+                        Some((permit, request)) => permit.redact(Some(request), reply),
+                        None => reply,
+                    };
                     call.answer(reply, is_sick);
                 }
             }

@@ -4,8 +4,8 @@
 use meridian_api::pb;
 use meridian_model::limits::{PAGE_ROWS, SMALL_READ_WALLETS};
 use meridian_model::{
-    Failure, Found, GroupId, Identity, Invalid, LEGS_MAX, Page, Position, ReadAt, Reply, Request,
-    Rows, Scan, Sharding, Verdict, WalletId,
+    Failure, Found, Identity, Invalid, LEGS_MAX, Position, Reply, Request, Rows, Scan, Sharding,
+    Verdict, WalletId,
 };
 use meridian_time::Timestamp;
 use tonic::Status;
@@ -13,42 +13,10 @@ use tonic::Status;
 use super::deadline::Deadline;
 use super::ledger::failure;
 use super::meters::Caller;
-
-pub struct Snapshot {
-    caller: Caller,
-    deadline: Deadline,
-    seen: i64,
-    pub at: Timestamp,
-}
+use super::snapshot::Snapshot;
+use super::visibility::Fact;
 
 impl Snapshot {
-    pub async fn pick(
-        caller: Caller,
-        deadline: Deadline,
-        read: pb::BalancesRequest,
-    ) -> Result<Self, Status> {
-        let seen = read.seen;
-        let at = match Request::try_from(read)? {
-            Request::Balances { at: ReadAt::Timestamp(at), .. } => at,
-            request => match caller.ask_within(request, deadline, seen).await {
-                Reply::Balances { timestamp, .. } => timestamp,
-                other => return Err(failure(other)),
-            },
-        };
-        Ok(Self { caller, deadline, seen, at })
-    }
-
-    async fn ask(&self, request: Request) -> Reply {
-        self.caller.ask_within(request, self.deadline, self.seen).await
-    }
-
-    pub async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
-        match self.ask(Request::Scan { group, at: self.at, scan, limit }).await {
-            Reply::Page(page) => Ok(*page),
-            other => Err(failure(other)),
-        }
-    }
-
     pub async fn wallets(&self, wallets: &[WalletId]) -> Result<pb::WalletsReply, Status> {
         let wallets = wallets.iter().copied().collect();
         match self.ask(Request::Wallets { wallets, at: self.at }).await {
@@ -89,28 +57,29 @@ pub async fn lookup(
     let of = Identity::try_from(request)?;
     let reply = caller.ask_within(Request::Find(of), deadline, seen).await;
     let may_be_told = match &reply {
-        Reply::Find { found: Found::Final(it), .. } => caller.permit.may_see(&it.0, it.1),
+        Reply::Find { found: Found::Final(it), .. } => {
+            caller.permit.may_see(Fact::Operation(&it.0, it.1))
+        }
         Reply::Failed(Failure::Refused(_)) => true,
-        _ => caller.permit.may_look_up(of.owner),
+        _ => caller.permit.may_see(Fact::IdsOf(of.owner)),
     };
     if !may_be_told {
         return Err(super::access::denied(Invalid::ReadDenied { wallet: of.owner }));
     }
-    let (timestamp, found) = match reply {
+    let (timestamp, mut found) = match reply {
         Reply::Find { timestamp, found } => (timestamp, found),
         other => return Err(failure(other)),
     };
+    if let Found::Final(it) = &mut found {
+        it.1 = caller.permit.redact_outcome(Some(&it.0), it.1);
+    }
     let is_confirmed = matches!(&found, Found::Final(it) if it.1.verdict == Verdict::Confirmed);
     let mut reply = pb::LookupReply::new(timestamp, found);
     if with_remainder && is_confirmed {
         let read = pb::BalancesRequest { wallets: vec![of.owner], at: None, seen };
         let snapshot = Snapshot::pick(caller, deadline, read).await?;
         let (group, scan) = (sharding.group_of(of.owner), Scan::Remainder { of });
-        let page =
-            match snapshot.ask(Request::Scan { group, at: snapshot.at, scan, limit: 1 }).await {
-                Reply::Page(page) => *page,
-                other => return Err(failure(other)),
-            };
+        let page = snapshot.page(group, scan, 1).await?;
         let Rows::Remainder(found) = page.rows else { panic!("a remainder has other rows") };
         reply.remainder = found.map(|it| it.remainder.into());
     }

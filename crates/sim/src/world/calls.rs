@@ -183,6 +183,7 @@ fn path_of(sent: &Transfer, reason: Option<Reason>) -> &'static str {
         (Some(Reason::NotEmpty), _) => "declined: not-empty",
         (Some(Reason::Cap), _) => "declined: cap",
         (Some(Reason::Limit), _) => "declined: limit",
+        (Some(Reason::Hidden), _) => unreachable!("only a node's API hides a reason"),
         (None, Some(Kind::Transfer { is_privileged: true, .. })) => "confirmed: chargeback",
         (None, Some(Kind::Transfer { refunds: Some(_), .. })) => "confirmed: refund",
         (None, Some(Kind::Transfer { legs, .. }))

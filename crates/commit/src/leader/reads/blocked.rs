@@ -9,7 +9,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::{Endpoint, Few, Found, SettledBalance, WalletId};
+use meridian_model::{Endpoint, Few, Found, Scan, SettledBalance, WalletId};
 use meridian_protocol::ports::{Book, Safeguard, Slot, Unreadable};
 use meridian_protocol::wire::{Answer, FrontRound, MovedUp, Query, ReadMode};
 use meridian_protocol::{Caller, timing};
@@ -419,7 +419,8 @@ impl<B: Book> Leader<'_, B> {
         let leased = at <= self.readable() || !self.lane.turn.keeps(Safeguard::Lease);
         match query {
             Query::Scan { scan, .. } => {
-                let slot = scan.wallet().and_then(|wallet| self.ledger.book.find(wallet));
+                let changeable = scan.wallet().filter(|_| !matches!(scan, Scan::Name { .. }));
+                let slot = changeable.and_then(|wallet| self.ledger.book.find(wallet));
                 let is_claimed =
                     |&slot: &Slot| self.leadership.escrow.claims_up_to(slot, at).next().is_some();
                 Err(match slot.filter(is_claimed) {
