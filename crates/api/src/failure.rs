@@ -70,6 +70,13 @@ impl From<BadRequest> for Status {
 /// How a call ends when it fails.
 pub fn status_of(failure: impl Into<Failure>) -> Status {
     let failure = failure.into();
+    let message = failure.to_string();
+    status_saying(failure, message)
+}
+
+/// The same, in other words.
+pub fn status_saying(failure: impl Into<Failure>, message: String) -> Status {
+    let failure = failure.into();
     let code = match failure {
         Failure::Invalid(_) => Code::InvalidArgument,
         Failure::Refused(
@@ -79,7 +86,7 @@ pub fn status_of(failure: impl Into<Failure>) -> Status {
         Failure::Unknown => Code::Unknown,
         Failure::HalfApplied { .. } => Code::DataLoss,
     };
-    let wire = pb::Failure::from(&failure);
+    let wire = pb::Failure { message, ..(&failure).into() };
     let mut status = Status::new(code, &wire.message);
     status
         .metadata_mut()

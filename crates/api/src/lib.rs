@@ -26,7 +26,7 @@ pub use calls::check_unit;
 #[doc(hidden)]
 pub use codec::Codec;
 pub use cursor::{Cursor, Cursors, RowCursors};
-pub use failure::{BadRequest, Malformed, failure_of, status_of};
+pub use failure::{BadRequest, Malformed, failure_of, status_of, status_saying};
 pub use long::{Lines, Period, journal_parts, last_audit_parts, statement_part};
 pub use operations::recorded;
 pub use spacing::Spacing;
@@ -44,6 +44,8 @@ pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descrip
 
 /// Among the headers of every response from a node whose [`pb::Answers::sick`] is set.
 pub const SICK_HEADER: &str = "meridian-sick";
+/// With the denial of a token that has ended, if it offers a cluster file: the last epoch that the node has saved.
+pub const EPOCH_HEADER: &str = "meridian-epoch";
 
 /// gRPC's default, so that a client in any language works without tuning.
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;

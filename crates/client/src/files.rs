@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use meridian_api::pb;
+use meridian_api::{EPOCH_HEADER, pb};
 use meridian_cluster::{Address, ClusterFile, HostFile, JoinToken, Role, hash_of};
 use meridian_model::{Format, NodeId};
 use tonic::{Response, Status};
@@ -93,6 +93,24 @@ impl Courier {
         Ok(self.call(node, async |mut admin| admin.offer_cluster_file(offer).await).await?.conflict)
     }
 
+    /// As [`Self::offer`], for a file that may have revoked our own token. A node ends a token before it saves the
+    /// file, so its denial counts only if that shows the epoch.
+    pub async fn hand_over(
+        &self,
+        node: NodeId,
+        text: &str,
+        epoch: u32,
+    ) -> Result<Option<String>, Cause> {
+        let offer = pb::OfferClusterFileRequest { text: text.to_owned() };
+        let saved =
+            |it: &Status| it.metadata().get(EPOCH_HEADER)?.to_str().ok()?.parse::<u32>().ok();
+        let call = async |mut admin: Admin| match admin.offer_cluster_file(offer).await {
+            Err(denial) if saved(&denial) >= Some(epoch) => Ok(Response::new(Default::default())),
+            answer => answer,
+        };
+        Ok(self.call(node, call).await?.conflict)
+    }
+
     /// Asks for a promise, or for a change to be accepted. It takes an operator.
     pub async fn vote(
         &self,
@@ -106,11 +124,13 @@ impl Courier {
     pub async fn invite(
         &self,
         node: NodeId,
+        name: &str,
         token: &JoinToken,
         sealed: &[u8],
     ) -> Result<(), Cause> {
         let bearer_hash = hash_of(token.bearer().expose().as_bytes()).to_vec();
-        let request = pb::InviteRequest { bearer_hash, sealed: sealed.to_vec() };
+        let request =
+            pb::InviteRequest { bearer_hash, sealed: sealed.to_vec(), name: name.to_owned() };
         self.call(node, async |mut admin| admin.invite(request).await).await.map(drop)
     }
 

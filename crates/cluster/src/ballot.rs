@@ -96,10 +96,7 @@ impl ClusterFile {
     pub fn vote(&self, folder: &Path, ballot: u64, change: Option<&Change>) -> Result<Vote> {
         // One that was taken could never be withdrawn, and would block every later change.
         if let Some(change) = change {
-            let (next, text) =
-                (self.with(change)?, change.to_text().map_err(|it| self.faulty(it))?);
-            let reserve = if change.pin.is_empty() { 0 } else { crate::change::RESERVE_BYTES };
-            self.check_fits_a_message(next.to_text()?.len() + text.len() + reserve)?;
+            self.check_room_with(change, crate::room::GRACE_BYTES)?;
         }
         folder.metadata().map_err(Error::io("find", folder))?;
         let votes = folder.join(VOTES);

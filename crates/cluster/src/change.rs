@@ -12,11 +12,6 @@ use crate::{
     Author, ClusterFile, Edit, Error, Grant, Node, Pin, Result, Revocation, Upgrade, pieces,
 };
 
-/// A file and a change travel in one message of 4 MiB. Other hosts' copies of the file may be a little longer.
-const TEXT_BYTES_MAX: usize = (4 << 20) - (64 << 10);
-/// Pins leave this much of it, so that a token can still be revoked and a node replaced.
-pub(crate) const RESERVE_BYTES: usize = 512 << 10;
-
 /// What one epoch changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -186,11 +181,6 @@ impl ClusterFile {
         crate::validate::check(&next).map_err(|problem| Error::BadChange { problem })?;
         next.check_release()?;
         Ok(next)
-    }
-
-    pub(crate) fn check_fits_a_message(&self, bytes: usize) -> Result<()> {
-        let problem = "with this change it would be too long to pass between nodes";
-        (bytes <= TEXT_BYTES_MAX).then_some(()).ok_or_else(|| self.faulty(problem.into()))
     }
 
     /// Applies `change` to the file as it now is on disk, and asks no node. That is sound only for

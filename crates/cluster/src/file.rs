@@ -68,7 +68,7 @@ pub struct ClusterFile {
     /// Indexed by [`NodeId`]: a node is retired, never removed.
     #[serde(default)]
     pub nodes: Vec<Node>,
-    /// Only in the text. Once that is read, they are among the pins and authors.
+    /// Only in the text. Once that is read, they are in the lists below.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub folded: Vec<crate::Folded>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -366,6 +366,11 @@ impl ClusterFile {
     /// Where that node keeps the tokens of its links for its next process.
     pub fn tokens_path(&self, node: NodeId) -> PathBuf {
         self.mark_path(node).with_extension("tokens")
+    }
+
+    /// Where that node notes which of its invitations are unused.
+    pub fn invitations_path(&self, node: NodeId) -> PathBuf {
+        self.mark_path(node).with_extension("invitations")
     }
 
     /// Where that master keeps the nodes' counts for its next process.

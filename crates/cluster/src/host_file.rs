@@ -35,6 +35,9 @@ impl HostFile {
         if !is_node && cluster.master(name).is_err() {
             return Err(Error::NoSuch { kind: "node or master", name: name.to_owned() });
         }
+        if cluster.node(name).is_ok_and(|it| cluster.is_node_revoked(it.0)) {
+            return Err(Error::Revoked { name: name.to_owned() });
+        }
         let keys = cluster.secrets().map(|it| it.keys_of(cluster, name)).transpose()?;
         let cluster = ClusterFile { host_file: None, ..cluster.clone() }.to_text()?;
         Ok(Self { name: name.to_owned(), cluster, keys: keys.unwrap_or_default() })

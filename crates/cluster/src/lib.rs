@@ -23,6 +23,7 @@ mod pieces;
 mod placement;
 mod places;
 mod proof;
+mod room;
 mod secrets;
 mod source;
 mod tolerance;
@@ -78,6 +79,8 @@ pub enum Error {
     NoCopy,
     #[error("the cluster has no {kind} named `{name}`")]
     NoSuch { kind: &'static str, name: String },
+    #[error("{name} is retired, and its certificate is revoked")]
+    Revoked { name: String },
     #[error("cannot resolve {address}: {cause}")]
     Unresolved { address: Address, cause: std::io::Error },
     #[error("the secret {} is unusable: {problem}", path.display())]

@@ -28,6 +28,12 @@ impl ClusterFile {
         write_sealed(&folder.join(REMEMBERED), &self.to_text()?)
     }
 
+    /// Adds this copy's later epochs to those that a data folder remembers, so that its node starts by them.
+    pub fn extend_remembered_in(&self, folder: &Path) -> Result<()> {
+        let remembered = self.remembered_in(folder).unwrap_or_else(|| self.clone());
+        remembered.extended_by(self)?.remember_in(folder)
+    }
+
     /// What the node of that name starts by: this copy, with the epochs that its folder has beyond it.
     pub fn caught_up_for(&self, name: &str) -> Result<Self> {
         let folder = self.locate(&match self.node(name) {

@@ -30,7 +30,7 @@ impl DiskFault {
         let free_bytes = if let Self::Fill(free) = self { Some(free) } else { None };
         let request = SickenDiskRequest { sync_micros, hang: self == Self::Hang, free_bytes };
         let node = cluster.node(node)?.0;
-        Ok(block_on(Surveyor::new(cluster)?.client().sicken_disk(node, request))?)
+        Ok(block_on(Surveyor::of_operator(cluster)?.client().sicken_disk(node, request))?)
     }
 }
 

@@ -260,7 +260,7 @@ impl Fleet {
         let drop_to: Vec<_> = to.iter().copied().map(u32::from).collect();
         let drop_from = if both_ways { drop_to.clone() } else { vec![] };
         let request = CutLinksRequest { drop_to, drop_from, ..Default::default() };
-        let surveyor = Surveyor::new(&self.cluster)?;
+        let surveyor = Surveyor::of_operator(&self.cluster)?;
         for &node in from {
             block_on(surveyor.client().cut_links(node, request.clone()))?;
         }
@@ -278,6 +278,7 @@ impl Fleet {
         for (id, node) in (0..).zip(&self.cluster.nodes).filter(|(_, node)| is_meant(&node.name)) {
             let _ = std::fs::remove_file(self.cluster.mark_path(id));
             let _ = std::fs::remove_file(self.cluster.tokens_path(id));
+            let _ = std::fs::remove_file(self.cluster.invitations_path(id));
             let _ = std::fs::remove_file(self.cluster.counts_path(&node.name));
         }
         for master in self.cluster.masters.iter().filter(|it| is_meant(&it.name)) {

@@ -30,6 +30,6 @@ impl LinkFault {
             Self::Heal => {}
         }
         let node = cluster.node(node)?.0;
-        Ok(block_on(Surveyor::new(cluster)?.client().cut_links(node, request))?)
+        Ok(block_on(Surveyor::of_operator(cluster)?.client().cut_links(node, request))?)
     }
 }

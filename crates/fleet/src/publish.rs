@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::StreamExt;
@@ -14,6 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use meridian_client::{Cause, Courier, Role};
 use meridian_cluster::{Change, ClusterFile, Error, Followers, Node, TOKEN_VARIABLE, Verifier};
 use meridian_model::NodeId;
+use tokio::time::sleep;
 
 use crate::propose::Proposer;
 use crate::{Quorum, Surveyor, block_on};
@@ -21,6 +22,7 @@ use crate::{Quorum, Surveyor, block_on};
 const FETCH_WAIT: Duration = Duration::from_secs(2);
 /// It takes two syncs, on a disk that may be busy.
 const OFFER_WAIT: Duration = Duration::from_secs(10);
+const OFFER_PAUSE: Duration = Duration::from_millis(100);
 /// For a node that has just let [`FETCH_WAIT`] pass.
 const SILENT_WAIT: Duration = Duration::from_secs(1);
 
@@ -176,6 +178,7 @@ impl Canvass {
             if let Some(secrets) = base.secrets().filter(|_| !ours.add.is_empty()) {
                 secrets.check_authority()?;
             }
+            base.check_room_for(&ours)?;
             let wanted = base.with(&ours)?;
             self.check_keeps_majority(&base, &ours, &wanted)?;
             let courier = Courier::new(&base, Role::Operator, OFFER_WAIT)?;
@@ -263,13 +266,13 @@ impl Canvass {
             || self.has_answered(node)
             || self.is_stopped(node)
         {
-            true => courier.offer(node, &text),
-            false => brief.offer(node, &text),
+            true => courier.hand_over(node, &text, next.epoch),
+            false => brief.hand_over(node, &text, next.epoch),
         };
         let answers = block_on(join_all(nodes().map(|(id, _)| offer(id))));
         let (mut missed, mut is_taken, mut refusal) = (Vec::new(), false, None);
         for ((id, node), answer) in nodes().zip(answers) {
-            is_taken |= is_beside(next, id) || has_taken(&answer);
+            is_taken |= is_beside(next, id) || matches!(answer, Ok(None) | Err(Cause::Denied(_)));
             match answer {
                 Ok(None) => {}
                 Ok(Some(why)) => return Err(parted(&node.name, &why)),
@@ -311,16 +314,19 @@ impl Canvass {
     }
 }
 
-/// By its answer to an offer. A node denies us if the file has revoked our own token.
-fn has_taken(answer: &Result<Option<String>, Cause>) -> bool {
-    matches!(answer, Ok(None) | Err(Cause::Denied(_)))
-}
-
 /// Returns once most voters have saved the file. Until then, a token that it revokes could still win their votes.
 pub fn hand_to_most(file: &ClusterFile, written_off: &BTreeSet<NodeId>) -> Result<()> {
     let (courier, text) = (Courier::new(file, Role::Operator, OFFER_WAIT)?, file.to_text()?);
     let offer = async |node| {
-        let has_it = is_beside(file, node) || has_taken(&courier.offer(node, &text).await);
+        let began = Instant::now();
+        let has_it = loop {
+            match courier.hand_over(node, &text, file.epoch).await {
+                Ok(None) => break true,
+                // It has the file from a peer, and may be saving it.
+                Err(Cause::Denied(_)) if began.elapsed() < OFFER_WAIT => sleep(OFFER_PAUSE).await,
+                _ => break save_beside(file, node),
+            }
+        };
         has_it.then_some(node)
     };
     // New nodes that have not started may have gained their full votes by this very epoch.
@@ -332,7 +338,7 @@ pub fn hand_to_most(file: &ClusterFile, written_off: &BTreeSet<NodeId>) -> Resul
         let Some(answer) = block_on(answers.next()) else {
             bail!(
                 "most nodes have yet to save epoch {} of the cluster file. Start or mend them, and \
-                 repeat this command",
+                 repeat this command. If it revokes your own token, use another operator's",
                 file.epoch
             );
         };
@@ -345,6 +351,12 @@ pub fn hand_to_most(file: &ClusterFile, written_off: &BTreeSet<NodeId>) -> Resul
 pub(crate) fn is_beside(file: &ClusterFile, node: NodeId) -> bool {
     let folder = file.locate(&file.nodes[usize::from(node)].data_dir);
     file.is_local() && file.remembered_in(&folder).is_some()
+}
+
+/// Whether the node will start by this file's epochs, whichever copy of it in this folder it is given.
+fn save_beside(file: &ClusterFile, node: NodeId) -> bool {
+    let folder = file.locate(&file.nodes[usize::from(node)].data_dir);
+    is_beside(file, node) && file.extend_remembered_in(&folder).is_ok()
 }
 
 /// Signed by `ca.key`, if that is at hand. Any node then takes it, however far behind it is.

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use meridian_api::pb::group_status::Role;
 use meridian_api::pb::{GroupStatus, NodeStatus, disk_space};
-use meridian_client::{Client, Options};
+use meridian_client::{Client, Error, Options};
 use meridian_cluster::ClusterFile;
 use meridian_model::{GroupId, NodeId, Topology};
 use tokio::runtime::Runtime;
@@ -61,10 +61,17 @@ pub struct Survey<'a> {
 
 impl Surveyor {
     pub fn new(cluster: &ClusterFile) -> Result<Self> {
-        let client = Client::new(
-            cluster,
-            Options { deadline: ANSWER_WAIT, seen: None, ..Options::default() },
-        )?;
+        Self::with_role(cluster, meridian_client::Role::Auditor)
+    }
+
+    /// For one whose [client](Self::client) is to give commands.
+    pub fn of_operator(cluster: &ClusterFile) -> Result<Self> {
+        Self::with_role(cluster, meridian_client::Role::Operator)
+    }
+
+    fn with_role(cluster: &ClusterFile, role: meridian_client::Role) -> Result<Self> {
+        let options = Options { role, deadline: ANSWER_WAIT, seen: None, ..Options::default() };
+        let client = Client::new(cluster, options)?;
         Ok(Self { cluster: cluster.clone(), topology: cluster.topology(), client })
     }
 
@@ -78,17 +85,35 @@ impl Surveyor {
     }
 
     pub fn survey(&self) -> Survey<'_> {
-        let ask = async |node: NodeId| {
-            let mut status = self.client.status(node, true).await.map_err(|it| it.to_string())?;
+        self.survey_with_denial().0
+    }
+
+    /// Fails if no more nodes answer than deny our token, since those would pass for silent.
+    pub fn permitted_survey(&self) -> Result<Survey<'_>, Error> {
+        let (survey, denial) = self.survey_with_denial();
+        denial.map_or(Ok(survey), Err)
+    }
+
+    fn survey_with_denial(&self) -> (Survey<'_>, Option<Error>) {
+        let ask = |node| self.client.status(node, true);
+        let answers = block_on(join_all((0..self.cluster.nodes.len() as NodeId).map(ask)));
+        let errors = answers.iter().filter_map(|it| it.as_ref().err());
+        let denials = Vec::from_iter(errors.filter(|it| matches!(it, Error::Denied(_))));
+        let denial = denials.first().filter(|_| denials.len() >= answers.iter().flatten().count());
+        let denial = denial.map(|&it| it.clone());
+        let nodes = answers.into_iter().zip(&self.cluster.nodes).map(|(answer, node)| {
+            let mut status = answer.map_err(|it| it.to_string())?;
             // A successor may have the address of a retired node, under the same name or another.
-            if status.name != self.cluster.nodes[usize::from(node)].name {
+            if status.name != node.name {
                 return Err(format!("{} has its address", status.name));
             }
             status.groups.sort_by_key(|replica| replica.group);
             Ok(status)
-        };
-        let nodes = block_on(join_all((0..self.cluster.nodes.len() as NodeId).map(ask)));
-        Survey { cluster: &self.cluster, topology: &self.topology, nodes }
+        });
+        (
+            Survey { cluster: &self.cluster, topology: &self.topology, nodes: nodes.collect() },
+            denial,
+        )
     }
 
     /// One with a newer cluster file than ours, if the survey shows that there is one.
@@ -140,7 +165,7 @@ impl Surveyor {
         let mut log_ends = None;
         loop {
             let surveyor = successor.as_ref().unwrap_or(self);
-            let (waited, survey) = (began.elapsed(), surveyor.survey());
+            let (waited, survey) = (began.elapsed(), surveyor.permitted_survey()?);
             if let Some(next) = surveyor.successor(&survey)? {
                 (successor, log_ends) = (Some(next), None);
                 continue;

@@ -215,7 +215,7 @@ fn remove_abandoned(folder: &Path, our_cluster: &str) {
         let name = entry.file_name().to_string_lossy().into_owned();
         let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
         if name.strip_prefix("meridian-").is_some_and(|it| !it.starts_with(our_cluster))
-            && [".mark", ".tokens", ".counts"].iter().any(|it| name.ends_with(it))
+            && [".mark", ".tokens", ".counts", ".invitations"].iter().any(|it| name.ends_with(it))
             && age() > Some(ABANDONED_AFTER)
         {
             let _ = fs::remove_file(entry.path());

@@ -136,7 +136,8 @@ pub fn run(
     tracing::info!(name, api = %entry.api, http = %entry.http, replicas = stored.len(), "started");
     let wallets_max = limits::wallets_within(memory_bytes);
     let cluster = ArcSwap::from_pointee(cluster);
-    let newest_file = Keeper::start(folder.clone())?;
+    let (newest_file, unused) =
+        (Keeper::start(folder.clone())?, cluster.load().invitations_path(id));
     newest_file.keep(cluster.load_full());
     let node = Arc::new(Node {
         id,
@@ -146,7 +147,7 @@ pub fn run(
         newest_file,
         file_trouble: None.into(),
         commands: crate::commands::Record::open(&folder),
-        invitations: crate::invitations::Invitations::open(&folder),
+        invitations: crate::invitations::Invitations::open(&folder, unused, mark.id()),
         lanes,
         transport,
         clock,

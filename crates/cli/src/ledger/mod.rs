@@ -164,11 +164,15 @@ impl Session {
 
     /// Passes a success on. A failure is printed, if JSON is wanted, and explained.
     fn explain<T>(&self, result: Result<T, Error>) -> anyhow::Result<T> {
-        if let (Err(error), true) = (&result, self.output.json) {
-            self.output.print(&Failed::from(error), |_| String::new())?;
-        }
-        result.map_err(explain)
+        explained(self.output, result)
     }
+}
+
+pub fn explained<T>(output: Output, result: Result<T, Error>) -> anyhow::Result<T> {
+    if let (Err(error), true) = (&result, output.json) {
+        output.print(&Failed::from(error), |_| String::new())?;
+    }
+    result.map_err(explain)
 }
 
 #[derive(Serialize)]

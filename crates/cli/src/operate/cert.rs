@@ -111,7 +111,7 @@ fn sign_afresh(cluster: &ClusterFile) -> Result<()> {
 
 /// For the end of a drain, which has done its work even if this fails.
 pub fn revoke_drained(cluster: &ClusterFile, done: &[String], mut rest: Vec<String>) {
-    let revoke = || Canvass::of(cluster)?.catch_up()?.publish(&revocation_of(done));
+    let revoke = || publish(Canvass::of(cluster)?, &revocation_of(done));
     match (!done.is_empty()).then(revoke) {
         Some(Ok(_)) => eprintln!("Revoked the certificate of {}.", done.join(", ")),
         Some(Err(error)) => {

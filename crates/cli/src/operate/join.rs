@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use meridian_client::{Courier, Role, fetch_host_file};
 use meridian_cluster::{Address, ClusterFile, HostFile, JoinToken};
 use meridian_fleet::{Canvass, block_on};
@@ -71,7 +71,7 @@ impl Invitation {
         holders.sort_by_key(|it| it.1.retired.is_some());
         let mut why = "none answers".to_owned();
         for (id, holder) in holders {
-            match block_on(courier.invite(id, &token, &sealed)) {
+            match block_on(courier.invite(id, name, &token, &sealed)) {
                 Ok(()) => {
                     let (address, token) = (holder.api.clone(), token.expose().to_owned());
                     return Ok(Self { name: name.to_owned(), host, address, token });
@@ -104,9 +104,6 @@ pub fn invite(args: InviteArgs) -> Result<()> {
         return Ok(host.save(&path)?);
     }
     let canvass = Canvass::of(&cluster)?.catch_up()?;
-    let is_revoked =
-        canvass.newest.node(&args.name).is_ok_and(|it| canvass.newest.is_node_revoked(it.0));
-    ensure!(!is_revoked, "{} is retired, and its certificate is revoked", args.name);
     let invitation = Invitation::make(&canvass.newest, &args.name, &canvass)?;
     Ok(args.output.print_whole(&json!(invitation), |_| invitation.advice())?)
 }

@@ -45,7 +45,7 @@ pub struct Reopened {
 
 pub fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
-    let surveyor = Surveyor::new(&cluster)?;
+    let surveyor = Surveyor::of_operator(&cluster)?;
     let survey = surveyor.survey();
     let groups = (0..cluster.groups).filter(|&group| args.group.is_none_or(|it| it == group));
     let replicas = groups.flat_map(|group| survey.replicas(group));

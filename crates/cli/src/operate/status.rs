@@ -14,6 +14,7 @@ use serde::Serialize;
 use super::disks::DiskReport;
 use super::{masters, protection};
 use crate::common::{ClusterArg, Output, Usage, table};
+use crate::ledger::explained;
 
 /// A group that is only changing its leader has not stopped.
 const ELECTION: Duration = Duration::from_millis(1_500);
@@ -184,7 +185,8 @@ pub fn run(args: Args) -> Result<()> {
         };
         surveyor.wait_for(goal, patience, |_| Ok(()))
     });
-    let (began, mut survey) = (Instant::now(), surveyor.survey());
+    let began = Instant::now();
+    let mut survey = explained(args.output, surveyor.permitted_survey())?;
     while args.wait.is_none() && !survey.stopped_groups().is_empty() && began.elapsed() < ELECTION {
         std::thread::sleep(Duration::from_millis(100));
         survey = surveyor.survey();

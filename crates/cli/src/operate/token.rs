@@ -1,5 +1,6 @@
 //! `meridian token add`, `revoke` and `list`. A change is a new epoch of the cluster file.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -249,8 +250,8 @@ fn withdraw(name: &str, common: &Common) -> String {
 fn revoke(RevokeArgs { names }: RevokeArgs, common: Common) -> Result<()> {
     let canvass = common.canvass()?;
     let (tokens, revoked) = (unlisted(&canvass.newest)?, canvass.newest.revoked_tokens());
-    let news = names.iter().filter(|name| !revoked.contains(name.as_str()));
-    let revoke = news.map(|name| Revocation::of_token(name)).collect();
+    let news = BTreeSet::from_iter(names.iter().map(String::as_str));
+    let revoke = news.difference(&revoked).map(|name| Revocation::of_token(name)).collect();
     let change = Change { tokens, revoke, ..Change::default() };
     let cluster = if change.revoke.is_empty() {
         canvass.spread()?;

@@ -33,7 +33,7 @@ pub fn run(args: &Args, lost: &[String]) -> Result<()> {
     let request = Request { lost, groups: Vec::from_iter(crate::numbers::all(&args.groups)) };
     canvass.spread_with_revoked()?;
 
-    let surveyor = Surveyor::new(&canvass.newest)?.with_revoked();
+    let surveyor = Surveyor::of_operator(&canvass.newest)?.with_revoked();
     let survey = survey_once_noticed(&surveyor, &request);
     let plan = request.plan(survey.cluster, &answers(&survey));
     let plan =
@@ -76,7 +76,8 @@ fn survey_once_noticed<'a>(surveyor: &'a Surveyor, request: &Request) -> Survey<
 
 /// Returns a surveyor that has the newest cluster file.
 fn carry_out(command: &mut Command, canvass: &Canvass, lost: &[NodeId]) -> Result<Surveyor> {
-    let (mut surveyor, began) = (Surveyor::new(&canvass.newest)?.with_revoked(), Instant::now());
+    let (mut surveyor, began) =
+        (Surveyor::of_operator(&canvass.newest)?.with_revoked(), Instant::now());
     loop {
         let survey = surveyor.survey();
         let elapsed = Span::from_nanos(began.elapsed().as_nanos() as i64);
@@ -88,7 +89,7 @@ fn carry_out(command: &mut Command, canvass: &Canvass, lost: &[NodeId]) -> Resul
                 // A change is not handed to revoked nodes.
                 Canvass::of(&next)?.spread()?;
                 tell_masters(&next, lost);
-                surveyor = Surveyor::new(&next)?.with_revoked();
+                surveyor = Surveyor::of_operator(&next)?.with_revoked();
             }
             Step::Wait => std::thread::sleep(POLL_PERIOD),
             Step::Done => return Ok(surveyor),

@@ -84,6 +84,7 @@ mod torn_draws;
 mod truthful;
 mod unary;
 mod upgrade;
+mod visibility;
 mod wallet_limits;
 mod write_off;
 mod written_off;

@@ -1,11 +1,13 @@
 //! A revocation must reach a node that is in trouble, and must not stand in the way of a recovery.
 
 use meridian_client::{Cause, Courier, Role};
-use meridian_cluster::Change;
+use meridian_cluster::{Change, TOKEN_VARIABLE, new_token};
 use meridian_fleet::{Canvass, Goal, PATIENCE, block_on, disk};
 
-use crate::harness::eventually;
+use crate::access::{call, token};
+use crate::harness::{Cluster, Ran, eventually, meridian};
 use crate::hosts::{Hosts, OPERATOR, layout};
+use crate::tokens::{add, run_with};
 
 /// By the book, so that `old` is revoked. It goes on running.
 pub fn replace_and_revoke(hosts: &mut Hosts, old: &str, new: &str) {
@@ -131,4 +133,91 @@ fn a_node_that_hangs_in_saving_one_epoch_denies_a_token_that_the_next_revokes() 
     }
     let is_denied = || matches!(block_on(payer.fetch_any(2)), Err(Cause::Denied(_)));
     eventually("node2 denies the token", is_denied);
+}
+
+fn revoke_own_token(hosts: &mut Hosts) -> Ran {
+    let added = hosts.run(OPERATOR, "token add leaked --role operator --json").json();
+    let mut command = hosts.host(OPERATOR).command("token");
+    let command =
+        command.args(["revoke", "leaked"]).env(TOKEN_VARIABLE, added["token"].as_str().unwrap());
+    for node in ["node1", "node2"] {
+        eventually("it has the token", || hosts.file(node).epoch == 1);
+        let lock = hosts.file(node).path.with_extension("lock");
+        std::fs::remove_file(&lock).and_then(|()| std::fs::create_dir(&lock)).unwrap();
+    }
+    Ran(command.output().unwrap())
+}
+
+#[test]
+fn a_denial_by_a_node_that_has_saved_nothing_does_not_complete_a_revocation() {
+    let mut hosts = Hosts::start(&layout(1));
+    revoke_own_token(&mut hosts).fails(1, "most nodes have yet to save epoch 2");
+    hosts.run(OPERATOR, "token revoke leaked").fails(1, "most nodes have yet to save epoch 2");
+    std::fs::remove_dir(hosts.file("node1").path.with_extension("lock")).unwrap();
+    hosts.run(OPERATOR, "token revoke leaked").succeeds();
+    assert_eq!(hosts.file("node1").epoch, 2);
+}
+
+#[test]
+fn a_token_revokes_itself_beside_a_dead_node() {
+    let mut hosts = Hosts::start(&layout(1));
+    let added = hosts.run(OPERATOR, "token add leaked --role operator --json").json();
+    hosts.power_off("node2");
+    let mut command = hosts.host(OPERATOR).command("token");
+    command.args(["revoke", "leaked"]).env(TOKEN_VARIABLE, added["token"].as_str().unwrap());
+    assert!(Ran(command.output().unwrap()).succeeds().contains("node2 did not confirm"));
+}
+
+#[test]
+fn a_revocation_holds_that_was_made_in_a_second_copy_while_the_nodes_were_stopped() {
+    let mut cluster = Cluster::start();
+    let (payer, copy) = (token(&cluster, Role::Payer), cluster.folder().join("copy.toml"));
+    cluster.fleet.kill_all().unwrap();
+    std::fs::copy(&cluster.fleet.cluster().path, &copy).unwrap();
+    meridian(&format!("token revoke payer --cluster {}", copy.display())).succeeds();
+    cluster.fleet.up().unwrap();
+    run_with(&cluster, &payer, "now").fails(1, "has been revoked");
+}
+
+#[test]
+fn a_revoked_node_gets_no_invitation_and_an_earlier_one_ends() {
+    let mut hosts = with_one_payment();
+    let invitation = hosts.run(OPERATOR, "invite node2 --json").json();
+    replace_and_revoke(&mut hosts, "node2", "node3");
+    for line in ["invite node2", "invite node2 --to -"] {
+        hosts.run(OPERATOR, line).fails(1, "its certificate is revoked");
+    }
+    let [address, token] = ["address", "token"].map(|it| invitation[it].as_str().unwrap());
+    let folder = hosts.home("thief");
+    meridian(&format!("join {address} {token} --no-start --dir {}", folder.display()))
+        .fails(1, "its certificate is revoked");
+}
+
+#[test]
+fn status_takes_an_auditors_token_and_tells_a_denial_from_an_outage() {
+    let cluster = Cluster::start();
+    let monitor = add(&cluster, "monitor --role auditor");
+    cluster.run("token revoke monitor").succeeds();
+    for line in ["status", "status --wait whole"] {
+        assert!(!run_with(&cluster, &monitor, line).fails(1, "revoked").contains("cannot commit"));
+    }
+    run_with(&cluster, &monitor, "status --json").fails(1, r#"{"outcome":"denied""#);
+    std::fs::remove_file(cluster.folder().join("secrets/operator.token")).unwrap();
+    for line in ["status", "changes", "cert status"] {
+        cluster.run(line).succeeds();
+    }
+}
+
+#[test]
+fn another_clusters_token_is_denied_but_only_on_the_word_of_most_nodes() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [7, 8].map(|epoch| new_token(epoch).expose().clone());
+    run_with(&cluster, &first, "now").fails(1, "not one of this cluster's");
+    ["node1", "node2"].into_iter().for_each(|node| cluster.fleet.kill(node).unwrap());
+    for _ in 0..4 {
+        let refusal = call(&cluster, "/meridian.v1.Ledger/Now", Some(&second), ()).unwrap_err();
+        assert_eq!(refusal.code(), tonic::Code::Unavailable);
+        assert!(refusal.message().contains("the token is another cluster's, or newer"));
+        std::thread::sleep(std::time::Duration::from_millis(600));
+    }
 }

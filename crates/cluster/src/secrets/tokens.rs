@@ -200,6 +200,14 @@ impl ClusterFile {
         self.revocations.iter().filter_map(|it| it.token.as_deref()).collect()
     }
 
+    /// For a caller that only needs to find the nodes. It is no part of the history, and can extend no copy.
+    pub fn without_tokens(&self) -> Self {
+        let (tokens, authors, signatures) = Default::default();
+        let mut file = Self { tokens, authors, signatures, ..self.clone() };
+        file.revocations.retain(|it| it.token.is_none());
+        file
+    }
+
     /// A write-off that has since made the node a survivor has need of it again.
     pub fn is_node_revoked(&self, node: NodeId) -> bool {
         self.node_revoked_in(node).is_some()

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 use arc_swap::ArcSwap;
-use meridian_api::status_of;
+use meridian_api::status_saying;
 use meridian_cluster::{Change, ClusterFile, Grant, Role, TokenHash, Wallets, epoch_of, hash_of};
 use meridian_model::{
     Identity, Invalid, Kind, PlainTransfer, Refusal, Request, Transfer, WalletId,
@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tonic::Status;
 
+use super::foreign::ForeignTokens;
 use super::meters::{Caller, Share};
 use super::methods::Rules;
 use super::scope::{Scope, WalletSet};
@@ -37,10 +38,11 @@ pub enum Denial {
     Revoked,
     #[error("the token has expired")]
     Expired,
-    #[error("the token is newer than this node's cluster file")]
+    #[error("the token is another cluster's, or newer than this node's cluster file")]
     TooNew,
     #[error(
-        "this node has no such invitation: it was used, has expired, or was left with another node"
+        "this node has no such invitation: it was used, has expired, has ended with a reboot, or was \
+         left with another node"
     )]
     Uninvited,
 }
@@ -49,7 +51,7 @@ impl From<Denial> for Status {
     fn from(denial: Denial) -> Self {
         match denial {
             // A denial is final, and another node may know the token.
-            Denial::TooNew => status_of(Refusal::Unavailable),
+            Denial::TooNew => status_saying(Refusal::Unavailable, denial.to_string()),
             _ => Status::unauthenticated(denial.to_string()),
         }
     }
@@ -139,11 +141,14 @@ impl Permit {
 
     pub fn check_rules(&self, rules: &Rules) -> Result<(), Status> {
         if !self.may_see(Fact::Cluster) && !rules.heeds_read_limits {
-            let why =
-                format!("`{}` may read only some wallets, and this call tells of all", self.name);
-            return Err(Status::permission_denied(why));
+            return Err(self.denial_of_the_cluster());
         }
         self.check_role(rules.role)
+    }
+
+    pub fn denial_of_the_cluster(&self) -> Status {
+        let why = format!("`{}` may read only some wallets, and this call tells of all", self.name);
+        Status::permission_denied(why)
     }
 
     pub fn check_role(&self, needed: Role) -> Result<(), Status> {
@@ -238,6 +243,7 @@ pub struct Access {
     /// Of the tokens that have not expired, in seconds since 1970.
     next_expiry: AtomicI64,
     refused: AtomicU64,
+    pub(super) foreign: ForeignTokens,
 }
 
 impl Access {
@@ -245,8 +251,8 @@ impl Access {
     pub fn new(cluster: &ClusterFile) -> meridian_cluster::Result<Self> {
         let secrets = cluster.secrets();
         let keyless = secrets.is_none().then(|| Permit::unlimited("anyone".into(), Role::Operator));
-        let access =
-            Self { keyless, table: ArcSwap::default(), next_expiry: 0.into(), refused: 0.into() };
+        let (table, next_expiry, refused, foreign) = Default::default();
+        let access = Self { keyless, table, next_expiry, refused, foreign };
         if let Some(secrets) = secrets.filter(|_| cluster.tokens.is_empty()) {
             access.set(cluster, &secrets.founding_grants()?);
         }
@@ -342,10 +348,12 @@ impl Access {
     #[inline]
     pub fn permit_for(&self, token: Option<&[u8]>) -> Result<Arc<Permit>, Denial> {
         let look_up = |token| {
-            let table = self.table.load();
-            match table.permits.get(&hash_of(token)) {
+            let (table, hash) = (self.table.load(), hash_of(token));
+            match table.permits.get(&hash) {
                 Some(permit) => permit.check_live().map(|()| permit.clone()),
-                None if epoch_of(token) > Some(table.epoch) => Err(Denial::TooNew),
+                None if epoch_of(token) > Some(table.epoch) && !self.foreign.is_known(hash) => {
+                    Err(Denial::TooNew)
+                }
                 None => Err(Denial::Unknown),
             }
         };

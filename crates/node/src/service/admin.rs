@@ -17,6 +17,7 @@ use tracing::Instrument;
 
 use super::access::{Denial, caller, require};
 use super::answering::Answering;
+use super::visibility::Fact;
 use crate::{Node, spread};
 
 pub struct Admin(pub Arc<Node>, pub Queues, pub Answering);
@@ -107,6 +108,16 @@ impl Admin {
                 "its data has moved, and the machine that it came from could still go on with its own \
                  copy; bring back the missing nodes. Or, if that machine is surely off, delete \
                  `mark-machine` in the data folder, restart this node and try again",
+            ));
+        }
+        Ok(())
+    }
+
+    fn check_not_revoked(&self, name: &str) -> Result<(), Status> {
+        let cluster = self.0.cluster.load();
+        if cluster.node(name).is_ok_and(|it| cluster.is_node_revoked(it.0)) {
+            return Err(Status::permission_denied(
+                Error::Revoked { name: name.into() }.to_string(),
             ));
         }
         Ok(())
@@ -258,6 +269,11 @@ impl pb::admin_server::Admin for Admin {
         call: Request<pb::GetClusterFileRequest>,
     ) -> Result<Response<pb::GetClusterFileReply>, Status> {
         let (ours, theirs, caller) = (self.0.cluster.load_full(), call.get_ref(), caller(&call));
+        let ours = match caller.permit.may_see(Fact::Cluster) {
+            true => ours,
+            false if theirs.digest.is_empty() => Arc::new(ours.without_tokens()),
+            false => return Err(caller.permit.denial_of_the_cluster()),
+        };
         let is_news = ours.epoch >= theirs.epoch && ours.history_digest() != theirs.digest;
         // A file is as long as its history. Its text is charged as it is encoded, before another task runs.
         let _turn = if is_news { Some(self.2.turn(caller.role).await) } else { None };
@@ -339,10 +355,14 @@ impl pb::admin_server::Admin for Admin {
         call: Request<pb::InviteRequest>,
     ) -> Result<Response<pb::InviteReply>, Status> {
         require(&call, Role::Operator)?;
-        let (pb::InviteRequest { bearer_hash, sealed }, node) = (call.into_inner(), self.0.clone());
+        let (pb::InviteRequest { bearer_hash, sealed, name }, node) =
+            (call.into_inner(), self.0.clone());
         let hash =
             bearer_hash.try_into().or(Err(Status::invalid_argument("a hash has 32 bytes")))?;
-        let add = async move { spawn_blocking(move || node.invitations.add(&hash, &sealed)).await };
+        self.check_not_revoked(&name)?;
+        let add = async move {
+            spawn_blocking(move || node.invitations.add(&hash, &name, &sealed)).await
+        };
         let added = self.1.saving.in_turn(add).await.expect("a panic ends the process");
         added.map_err(|it| {
             Status::failed_precondition(format!("cannot keep the invitation: {it}"))
@@ -359,7 +379,8 @@ impl pb::admin_server::Admin for Admin {
             async move { spawn_blocking(move || node.invitations.take(bearer.as_bytes())).await };
         let taken = self.1.saving.in_turn(take).await.expect("a panic ends the process");
         let failed = |it| Status::failed_precondition(format!("cannot read the invitation: {it}"));
-        let sealed = taken.map_err(failed)?.ok_or(Denial::Uninvited)?;
+        let (name, sealed) = taken.map_err(failed)?.ok_or(Denial::Uninvited)?;
+        self.check_not_revoked(&name)?;
         tracing::info!("a new host has used its invitation");
         Ok(Response::new(pb::JoinReply { sealed }))
     }

@@ -8,14 +8,14 @@ use bytes::Bytes;
 use hyper::body::Body;
 use hyper::service::Service;
 use hyper::{Request, Response};
-use meridian_api::status_of;
+use meridian_api::{EPOCH_HEADER, status_of};
 use meridian_cluster::{NodeKeys, Role};
 use meridian_model::limits::{CALL_BYTES, Limit};
 use meridian_model::{NodeId, Refusal};
 use tonic::Status;
 use tracing::Instrument;
 
-use super::access::Permit;
+use super::access::{Denial, Permit};
 use super::deadline::Deadline;
 use super::head::Head;
 use super::meters::{Caller, Queues};
@@ -97,6 +97,15 @@ impl Gate {
         Ok((!cluster.is_node_revoked(*id)).then(|| Permit::unlimited(name, Role::Operator)))
     }
 
+    fn deny(&self, denial: Denial, rules: &Rules) -> Status {
+        self.place.deny();
+        let mut status = Status::from(denial);
+        if rules.offers_a_file() && matches!(denial, Denial::Revoked | Denial::Expired) {
+            status.metadata_mut().insert(EPOCH_HEADER, self.api.node.cluster.load().epoch.into());
+        }
+        status
+    }
+
     pub fn admit(&self, head: &Head, path: &str, rules: &Rules) -> Result<Admitted, Status> {
         let (api, place) = (&self.api, &self.place);
         let peer = self.peer.as_ref().filter(|_| rules.is_for_nodes);
@@ -105,7 +114,7 @@ impl Gate {
             None if rules.is_for_joiners => api.node.permit_to_join(head.token()),
             permit => permit.map_or_else(|| api.node.access.permit_for(head.token()), Ok),
         };
-        let permit = permit.inspect_err(|_| place.deny())?;
+        let permit = permit.map_err(|denial| self.deny(denial, rules))?;
         let role = permit.role.budget();
         place.identify(role, permit.id);
         place.move_to(|| match role {

@@ -45,6 +45,10 @@ impl Rules {
         matches!(self.role, Role::Operator | Role::Registrar)
     }
 
+    pub fn offers_a_file(&self) -> bool {
+        self.is_for_nodes && self.is_command()
+    }
+
     pub fn at(path: &str) -> Self {
         let method = path.rsplit_once('/').map_or("", |(_, method)| method);
         // Any other is denied, so that no new one is open by mistake.

@@ -19,6 +19,7 @@ mod door;
 mod exchange;
 mod feed;
 mod find;
+mod foreign;
 mod gate;
 mod head;
 mod history;
@@ -147,6 +148,7 @@ pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Resul
         payers_threads,
         auditors_thread: Arc::new(auditors),
     });
+    tokio::spawn(foreign::look_into_foreign_tokens(node.clone()));
     tokio::spawn(report_health(node.clone(), reporter));
     let reads = ConsoleReads(api.clone());
     let serve = move |socket, accepted| connection::serve(api.clone(), socket, accepted);
