@@ -42,10 +42,25 @@ impl<B: Book> Ledger<B> {
                 Ok((slot, _)) if how == ReadMode::Settled => balances
                     .extend(SettledBalance::new(self.book.balance_at(slot, at)?, []).to_words()),
                 Ok((slot, _)) => balances.push(self.book.balance_at(slot, at)?),
-                Err(unknown) => return self.if_sound(Answer::Invalid(unknown)),
+                Err(unknown) => return self.if_sound(self.not_open(unknown, wallets, at, how)),
             }
         }
         self.if_sound(Answer::Balances(balances))
+    }
+
+    /// The answer to a read of `wallets`, of which one is `unknown` at its timestamp.
+    #[cold]
+    pub fn not_open(
+        &self,
+        unknown: Invalid,
+        wallets: &[WalletId],
+        at: Timestamp,
+        how: ReadMode,
+    ) -> Answer {
+        let opened_at = |&it: &WalletId| Some(self.find_at(it, Timestamp::MAX).ok()?.1.opened_at);
+        let last = || wallets.iter().try_fold(at, |last, it| Some(last.max(opened_at(it)?)));
+        let later = (how == ReadMode::Stale).then(last).flatten();
+        Answer::Invalid(later.map_or(unknown, |timestamp| Invalid::FutureTimestamp { timestamp }))
     }
 
     /// A final outcome, which any replica may tell, with the timestamp that it names. `doubt` may answer in its place.

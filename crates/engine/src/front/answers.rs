@@ -105,10 +105,10 @@ impl Front {
                     _ => Reply::Balances { timestamp: call.stamp, balances },
                 }
             }
-            Answer::Invalid(_) if stale::may_move_up(&call.request) => {
-                let present = stale::move_to_present(lane, call);
+            Answer::Invalid(why) if stale::may_move_up(&call.request) => {
+                let later = stale::move_up(lane, call, why);
                 let id = self.calls.renumber(id);
-                return self.start(lane, id, present);
+                return self.start(lane, id, later);
             }
             // The wallet may have been opened since, and its opener told so.
             Answer::Invalid(_) if call.has_moved_back => Reply::Failed(Refusal::Unavailable.into()),

@@ -284,6 +284,7 @@ impl Asking {
                 let wallets = places.iter().map(|place| wallets[usize::from(place.1)]).collect();
                 let how = match request {
                     Request::Balances { at: ReadAt::Unblocked, .. } => ReadMode::Unblocked,
+                    _ if super::stale::may_move_up(request) => ReadMode::Stale,
                     Request::Wallets { .. } => ReadMode::States,
                     Request::Settled { .. } => ReadMode::Settled,
                     _ if is_strong => ReadMode::Strong(round),

@@ -2,9 +2,10 @@
 //!
 //! Say a read may be 30 s old. It is made 200 ms in the past, which a nearby replica has usually
 //! reached. If a group that it needs has no leader or does not answer, it moves back by the whole 30 s.
-//! If a wallet did not exist yet, it moves up to the present, so "does not exist" is never old news.
+//! If a wallet was opened since, it moves up to that opening, which the group that is down can still serve.
+//! If the wallet is not known at all, it moves up to the present, so "does not exist" is never old news.
 
-use meridian_model::{ReadAt, Request};
+use meridian_model::{Invalid, ReadAt, Request};
 use meridian_time::{Span, Timestamp};
 
 use super::calls::{Call, Stage};
@@ -44,14 +45,18 @@ pub fn may_move_up(request: &Request) -> bool {
     matches!(request, Request::Balances { at: ReadAt::Stale(age), .. } if *age > Span::ZERO)
 }
 
-/// Where a stale read goes if one of its wallets did not exist at its timestamp. It stays there.
-pub fn move_to_present(lane: &Lane, call: &mut Call) -> Timestamp {
-    match &mut call.request {
-        Request::Balances { at: ReadAt::Stale(age), .. } => {
-            let age = std::mem::replace(age, Span::ZERO);
-            let has_moved_back = std::mem::take(&mut call.has_moved_back);
-            call.stamp + if has_moved_back { age } else { age.min(lag(lane)) }
+/// Where a stale read goes if one of its wallets did not exist at its timestamp. Once at the present, it stays there.
+pub fn move_up(lane: &Lane, call: &mut Call, why: Invalid) -> Timestamp {
+    let Request::Balances { at: ReadAt::Stale(age), .. } = &mut call.request else {
+        return call.stamp;
+    };
+    let present = call.stamp + if call.has_moved_back { *age } else { (*age).min(lag(lane)) };
+    let later = match why {
+        Invalid::FutureTimestamp { timestamp } if call.has_moved_back && timestamp > call.stamp => {
+            timestamp.min(present)
         }
-        _ => call.stamp,
-    }
+        _ => present,
+    };
+    (*age, call.has_moved_back) = (present - later, later < present);
+    later
 }

@@ -444,6 +444,8 @@ pub enum ReadMode {
     States,
     /// It waits for no other group, and each wallet is answered by [`meridian_model::SettledBalance::to_words`].
     Settled,
+    /// It waits. If wallets were opened above it, it is answered [`Invalid::FutureTimestamp`], with the last opening.
+    Stale,
 }
 
 impl ReadMode {

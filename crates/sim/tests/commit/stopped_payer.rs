@@ -228,3 +228,43 @@ fn a_blocked_wallet_and_a_stopped_group_hold_up_no_other_read_of_their_batch() -
     assert_eq!((paid + left, again), (150, paid));
     Ok(())
 }
+
+#[test]
+fn a_stale_read_that_allows_more_than_its_wallets_age_is_served_by_a_stopped_group() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([first, second], [healthy]) = (story.open(0, [7, 8]), story.open(1, [9]));
+    story.wait(SECOND * 3)?;
+    let [leader, follower, _] = story.nodes(0);
+    story.stop(&[leader, follower]);
+    for outage in [MOMENT, SECOND * 20] {
+        story.wait(outage)?;
+        let mut read = |wallets: &[WalletId]| {
+            let (wallets, at) = (wallets.iter().copied().collect(), ReadAt::Stale(SECOND * 3_600));
+            let call = story.ask(2, Request::Balances { wallets, at });
+            story.reply(call)
+        };
+        let reply = read(&[first, healthy, second]);
+        assert!(
+            matches!(&reply, Reply::Balances { balances, .. } if balances[..] == [7, 9, 8]),
+            "{reply:?}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wallets_name_and_its_unblocked_statement_wait_for_no_undecided_transfer() -> Ending {
+    let (mut story, [merchant, customer]) = strand(7)?;
+    let mut pick = |wallet, at| {
+        let call = story.ask(1, Request::Balances { wallets: Few::from_iter([wallet]), at });
+        let Reply::Balances { timestamp, .. } = story.reply(call) else { panic!() };
+        timestamp
+    };
+    let (now, unblocked) = (pick(customer, ReadAt::Strong), pick(merchant, ReadAt::Unblocked));
+    let statement = Scan::Statement { wallet: merchant, after: Position::end_of(<_>::default()) };
+    for (scan, at) in [(Scan::Name { wallet: merchant }, now), (statement, unblocked)] {
+        let call = story.ask(1, Request::Scan { group: 1, at, scan, limit: 1 });
+        assert!(matches!(story.reply(call), Reply::Page(_)), "{scan:?}");
+    }
+    Ok(())
+}

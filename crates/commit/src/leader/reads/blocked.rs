@@ -482,7 +482,7 @@ impl<B: Book> Leader<'_, B> {
             let slot = match self.ledger.find_at(wallet, at) {
                 Ok((slot, _)) => slot,
                 Err(_) if self.leadership.openings.any_by(at) => return Err(Obstacle::Other),
-                Err(unknown) => return Ok(Answer::Invalid(unknown)),
+                Err(unknown) => return Ok(self.ledger.not_open(unknown, wallets, at, how)),
             };
             match self.leadership.escrow.oldest_claim(slot) {
                 _ if how == ReadMode::Settled => {
