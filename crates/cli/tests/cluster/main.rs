@@ -86,5 +86,6 @@ mod unary;
 mod upgrade;
 mod visibility;
 mod wallet_limits;
+mod widest;
 mod write_off;
 mod written_off;
