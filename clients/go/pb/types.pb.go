@@ -26,7 +26,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The rule that a declined transfer met. If it met several, any one is given.
+// The rule that a declined transfer met. One about a payer goes before one about a payee.
 type DeclineReason int32
 
 const (
@@ -49,6 +49,8 @@ const (
 	DeclineReason_DECLINE_REASON_CAP DeclineReason = 9
 	// The debit or hold would have passed the wallet's `debit_limit`.
 	DeclineReason_DECLINE_REASON_LIMIT DeclineReason = 10
+	// The token may not see the reason. If several wallets could be meant, the decline names the owner.
+	DeclineReason_DECLINE_REASON_HIDDEN DeclineReason = 11
 )
 
 // Enum value maps for DeclineReason.
@@ -65,6 +67,7 @@ var (
 		8:  "DECLINE_REASON_NOT_EMPTY",
 		9:  "DECLINE_REASON_CAP",
 		10: "DECLINE_REASON_LIMIT",
+		11: "DECLINE_REASON_HIDDEN",
 	}
 	DeclineReason_value = map[string]int32{
 		"DECLINE_REASON_UNSPECIFIED": 0,
@@ -78,6 +81,7 @@ var (
 		"DECLINE_REASON_NOT_EMPTY":   8,
 		"DECLINE_REASON_CAP":         9,
 		"DECLINE_REASON_LIMIT":       10,
+		"DECLINE_REASON_HIDDEN":      11,
 	}
 )
 
@@ -192,7 +196,7 @@ const (
 	Invalid_KIND_OTHER_TERMS Invalid_Kind = 9
 	// wallet
 	Invalid_KIND_UNKNOWN_WALLET Invalid_Kind = 10
-	// wallet, holds, expected
+	// wallet, expected, and holds if the token may read that wallet
 	Invalid_KIND_WRONG_CURRENCY Invalid_Kind = 11
 	// wallet
 	Invalid_KIND_OVERFLOW Invalid_Kind = 12
@@ -231,6 +235,8 @@ const (
 	Invalid_KIND_NAME Invalid_Kind = 53
 	// Like KIND_DEBIT_DENIED, if the token may not read `wallet`.
 	Invalid_KIND_READ_DENIED Invalid_Kind = 54
+	// The request does not fit a wallet, a hold or a transfer that the token may not read.
+	Invalid_KIND_HIDDEN Invalid_Kind = 70
 )
 
 // Enum value maps for Invalid_Kind.
@@ -270,6 +276,7 @@ var (
 		52: "KIND_LABELS",
 		53: "KIND_NAME",
 		54: "KIND_READ_DENIED",
+		70: "KIND_HIDDEN",
 	}
 	Invalid_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -306,6 +313,7 @@ var (
 		"KIND_LABELS":              52,
 		"KIND_NAME":                53,
 		"KIND_READ_DENIED":         54,
+		"KIND_HIDDEN":              70,
 	}
 )
 
@@ -1389,7 +1397,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\fhalf_applied\x18\x05 \x01(\v2\x18.meridian.v1.HalfAppliedH\x00R\vhalfAppliedB\a\n" +
 	"\x05class\"+\n" +
 	"\vHalfApplied\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\xf2\a\n" +
+	"\ttimestamp\x18\x01 \x01(\x10R\ttimestamp\"\x83\b\n" +
 	"\aInvalid\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.meridian.v1.Invalid.KindR\x04kind\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\x06R\x06wallet\x12\x14\n" +
@@ -1399,7 +1407,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\bexpected\x18\x06 \x01(\tR\bexpected\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x10R\ttimestamp\x12 \n" +
 	"\fmay_be_sound\x18\b \x01(\bR\n" +
-	"mayBeSound\"\x85\x06\n" +
+	"mayBeSound\"\x96\x06\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_LEG_COUNT\x10\x01\x12\x13\n" +
@@ -1436,7 +1444,8 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x0eKIND_MALFORMED\x10\x13\x12\x0f\n" +
 	"\vKIND_LABELS\x104\x12\r\n" +
 	"\tKIND_NAME\x105\x12\x14\n" +
-	"\x10KIND_READ_DENIED\x106\"\x8a\x04\n" +
+	"\x10KIND_READ_DENIED\x106\x12\x0f\n" +
+	"\vKIND_HIDDEN\x10F\"\x8a\x04\n" +
 	"\aRefused\x123\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1b.meridian.v1.Refused.ReasonR\x06reason\x12*\n" +
 	"\x11retry_after_nanos\x18\x02 \x01(\x03R\x0fretryAfterNanos\x12*\n" +
@@ -1456,7 +1465,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x14REASON_BEHIND_CALLER\x10\b\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\x14\x12\x18\n" +
 	"\x14REASON_NOT_FINALIZED\x10\x15\"\t\n" +
-	"\aUnknown*\xc1\x02\n" +
+	"\aUnknown*\xdc\x02\n" +
 	"\rDeclineReason\x12\x1e\n" +
 	"\x1aDECLINE_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14DECLINE_REASON_FUNDS\x10\x01\x12\x1b\n" +
@@ -1469,7 +1478,8 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x18DECLINE_REASON_NOT_EMPTY\x10\b\x12\x16\n" +
 	"\x12DECLINE_REASON_CAP\x10\t\x12\x18\n" +
 	"\x14DECLINE_REASON_LIMIT\x10\n" +
-	"B)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
+	"\x12\x19\n" +
+	"\x15DECLINE_REASON_HIDDEN\x10\vB)Z'meridian.example/meridian/clients/go/pbb\x06proto3"
 
 var (
 	file_meridian_v1_types_proto_rawDescOnce sync.Once

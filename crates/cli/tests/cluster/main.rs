@@ -83,6 +83,7 @@ mod tokens;
 mod torn_draws;
 mod truthful;
 mod unary;
+mod undecided;
 mod upgrade;
 mod visibility;
 mod wallet_limits;
