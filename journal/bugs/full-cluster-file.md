@@ -13,4 +13,4 @@ A dead token cannot be dropped. Signatures cover all its fields, an old disk may
 
 **The tests.** `crates/cluster/tests/room.rs`.
 
-**The cost.** The file takes fewer wide tokens than before. Release 0.5.0 cannot read one with folded tokens.
+**The cost.** The file takes about a seventh fewer tokens than before. Release 0.5.0 cannot read one with folded tokens.

@@ -12,6 +12,6 @@
 
 In looking for more we found that a refund's errors told of a hidden original, and that `wrong_currency` gave a hidden wallet's currency.
 
-**The fix.** [One rule](../what-a-token-sees.md) decides all of these. `find` ends a page after 250 ms of hidden operations, at a round time that names none.
+**The fix.** [One rule](../what-a-token-sees.md) decides all of these. `find` drops hidden operations as the groups' pages come, and ends a page after 32,768 of them or 0.7 s, at a round time that names none.
 
 **The cost.** A limited token no longer learns why a stranger's wallet declined its payment. On a stream, its operations and its transfers to several payees are kept until they are answered.

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::secrets::NAME_BYTES_MAX;
 use crate::{Change, ClusterFile, Error, Result, Role};
 
 /// A file and a change travel in one message of 4 MiB. Other hosts' copies of the file may be a little longer.
@@ -31,9 +32,9 @@ impl ClusterFile {
 
     pub(crate) fn check_room_with(&self, change: &Change, grace: usize) -> Result<()> {
         let (next, text) = (self.with(change)?, change.to_text().map_err(|it| self.faulty(it))?);
-        let bytes = next.to_text()?.len() + text.len();
+        let (file, text) = (next.to_text()?.len(), text.len());
         if self.is_new_revocation(change) {
-            return self.check_fits_a_message(bytes.saturating_sub(grace));
+            return self.check_fits_a_message((file + text).saturating_sub(grace));
         }
         let is_first_list = self.tokens.is_empty() && !change.revoke.is_empty();
         let adds_users = change.tokens.iter().any(|it| it.role != Role::Operator) && !is_first_list;
@@ -43,15 +44,22 @@ impl ClusterFile {
                     + change.stop_masters.len()
                     + change.write_offs.len()
                     > 0);
+        let is_routine = adds_users || !change.pin.is_empty();
         let (reserve, left) = match () {
-            () if adds_users || !change.pin.is_empty() => (
+            () if is_routine => (
                 OPERATOR_BYTES,
                 "revocations, operators' tokens, settings and changes of the nodes",
             ),
             () if !is_repair => (REPAIR_BYTES, "revocations and changes of the nodes"),
             () => (0, "revocations"),
         };
-        if bytes + next.bytes_to_revoke_all() + reserve > TEXT_BYTES_MAX + grace {
+        // An operator that is yet to come may have any name.
+        let owed = next.bytes_to_revoke_all(if is_routine {
+            NAME_BYTES_MAX
+        } else {
+            Role::Operator.name().len()
+        });
+        if file + text.max(owed) + reserve > TEXT_BYTES_MAX + grace {
             let problem =
                 format!("it would be too long, and the room that is left is kept for {left}");
             return Err(Error::BadChange { problem });
@@ -74,11 +82,12 @@ impl ClusterFile {
             && *change == Change { by, revoke, ..Change::default() }
     }
 
-    fn bytes_to_revoke_all(&self) -> usize {
+    /// By the operator with the longest name, or by one whose name has `least` bytes.
+    fn bytes_to_revoke_all(&self, least: usize) -> usize {
         let revoked = self.revoked_tokens();
         let left = || self.tokens.iter().filter(|it| !revoked.contains(&*it.name));
         let operators = left().filter(|it| it.role == Role::Operator).map(|it| it.name.len());
-        let each = REVOCATION_BYTES + operators.max().unwrap_or(Role::Operator.name().len());
+        let each = REVOCATION_BYTES + operators.fold(least, usize::max);
         let nodes: usize = self.nodes.iter().map(|it| each + it.name.len()).sum();
         UNFOLDED_BYTES
             + SIGNATURE_BYTES * self.active_nodes().count()

@@ -100,7 +100,8 @@ impl<'a> Search<'a> {
         (self.found, next)
     }
 
-    fn reached(&self) -> Option<Position> {
+    /// Every outcome up to this has been seen. There is none once all have.
+    pub fn reached(&self) -> Option<Position> {
         self.unfinished.values().copied().chain(self.full_at).min()
     }
 

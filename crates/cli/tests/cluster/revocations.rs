@@ -100,7 +100,7 @@ fn nodes_that_deny_a_commands_token_do_not_pass_for_silent() {
     let operator = hosts.home(OPERATOR).join("secrets/operator.token");
     let secret = std::fs::read(&operator).unwrap();
     std::fs::write(&operator, "no-token-of-this-cluster").unwrap();
-    hosts.run(OPERATOR, "cert renew").fails(1, "is up, but gave no status");
+    hosts.run(OPERATOR, "token revoke payer").fails(1, "access denied");
     std::fs::write(&operator, secret).unwrap();
 
     let path = hosts.home(OPERATOR).join("secrets/auditor.token");

@@ -15,7 +15,7 @@ use crate::validate::is_plain_name;
 use crate::{Change, ClusterFile};
 
 const PREFIX: &str = "mrd_";
-const NAME_BYTES_MAX: usize = 64;
+pub(crate) const NAME_BYTES_MAX: usize = 64;
 const RANGES_MAX: usize = 1_000;
 
 /// What one token may do.

@@ -233,14 +233,15 @@ fn a_blocked_wallet_and_a_stopped_group_hold_up_no_other_read_of_their_batch() -
 fn a_stale_read_that_allows_more_than_its_wallets_age_is_served_by_a_stopped_group() -> Ending {
     let mut story = Story::begin(1)?;
     let ([first, second], [healthy]) = (story.open(0, [7, 8]), story.open(1, [9]));
-    story.wait(SECOND * 3)?;
-    let [leader, follower, _] = story.nodes(0);
+    story.wait(SECOND * 16)?;
+    let [leader, follower, survivor] = story.nodes(0);
     story.stop(&[leader, follower]);
     for outage in [MOMENT, SECOND * 20] {
         story.wait(outage)?;
         let mut read = |wallets: &[WalletId]| {
             let (wallets, at) = (wallets.iter().copied().collect(), ReadAt::Stale(SECOND * 3_600));
-            let call = story.ask(2, Request::Balances { wallets, at });
+            let read = Request::Balances { wallets, at };
+            let call = story.world.ask(Endpoint { node: survivor, lane: 0 }, read).unwrap();
             story.reply(call)
         };
         let reply = read(&[first, healthy, second]);
