@@ -21,6 +21,7 @@ mod memory;
 mod opening;
 mod outbox;
 mod participant;
+mod payers_first;
 mod planning;
 mod prefetching;
 mod reads;

@@ -8,6 +8,7 @@ mod full_batches;
 mod limits;
 mod memory;
 mod mixed;
+mod payers_first;
 mod races;
 mod rejections;
 mod replacing;
