@@ -1,114 +1,26 @@
 """`feed --to kafka://`, against a real broker."""
 
-import contextlib
+import itertools
 import json
 import os
 import random
 import signal
-import socket
+import struct
 import subprocess
+import threading
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import pytest
-from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
-from confluent_kafka.admin import AdminClient, NewTopic
+from confluent_kafka import Producer, TopicPartition
+from confluent_kafka.admin import NewPartitions
 
-from conftest import PATIENCE, wait_until
+from broker import END_TXN, LIST_OFFSETS, PRODUCE, Broker, Relay, Request
+from conftest import PATIENCE, Ledger, wait_until
 
-SETTINGS = """
-process.roles=broker,controller
-node.id=1
-controller.quorum.voters=1@127.0.0.1:{controller}
-listeners=PLAINTEXT://127.0.0.1:{port},CONTROLLER://127.0.0.1:{controller}
-controller.listener.names=CONTROLLER
-auto.create.topics.enable=false
-log.dirs={folder}/data
-broker.session.timeout.ms=3000
-broker.heartbeat.interval.ms=500
-offsets.topic.replication.factor=1
-offsets.topic.num.partitions=1
-transaction.state.log.replication.factor=1
-transaction.state.log.min.isr=1
-transaction.state.log.num.partitions=1
-"""
-
-
-def spare_port():
-    """Below the range from which connections take theirs, so that it is still free at a restart."""
-    while True:
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port := random.randrange(15_000, 16_000)))
-            except OSError:
-                continue
-            return port
-
-
-class Broker:
-    def __init__(self, folder):
-        port, self.file = spare_port(), folder / "server.properties"
-        controller = next(it for it in iter(spare_port, None) if it != port)
-        self.file.write_text(SETTINGS.format(port=port, controller=controller, folder=folder))
-        self.address = f"127.0.0.1:{port}"
-        self.config = {"bootstrap.servers": self.address, "log_level": 0, "fetch.wait.max.ms": 10}
-        cluster_id = "bWVyaWRpYW4tdGVzdHMhIQ"
-        formatting = self.java("kafka.tools.StorageTool", "format", "-t", cluster_id, "-c")
-        assert formatting.wait(PATIENCE) == 0
-
-    def java(self, *words):
-        flags = ["-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
-        jars = f"{os.environ['KAFKA_JARS']}/*"
-        return subprocess.Popen(["java", *flags, "-cp", jars, *words, self.file])
-
-    def start(self):
-        self.process = self.java("kafka.Kafka")
-        AdminClient(self.config).list_topics(timeout=PATIENCE)
-
-    def kill(self):
-        self.process.kill()
-        self.process.wait()
-
-    def url(self, topic):
-        return f"kafka://{self.address}/{topic}"
-
-    def create(self, topic, partitions):
-        admin = AdminClient(self.config)
-        admin.create_topics([NewTopic(topic, partitions)])[topic].result(PATIENCE)
-
-    def records(self, topic, isolation):
-        settings = {"group.id": "t", "enable.partition.eof": True, "isolation.level": isolation}
-        with contextlib.closing(Consumer({**self.config, **settings})) as reader:
-            left = set(reader.list_topics(topic, PATIENCE).topics[topic].partitions)
-            reader.assign([TopicPartition(topic, it, 0) for it in left])
-            while left:
-                record = reader.poll(PATIENCE)
-                if record.error():
-                    assert record.error().code() == KafkaError._PARTITION_EOF
-                    left.discard(record.partition())
-                else:
-                    yield record
-
-    def wait_for_sinks(self, **counts):
-        """Until so many sinks of each topic have each written a further cursor."""
-
-        def saves(topic):
-            return Counter(it.key() for it in self.records(f"{topic}.cursors", "read_uncommitted"))
-
-        before = {topic: saves(topic) for topic in counts}
-        wait_until(
-            "the sinks deliver",
-            lambda: all(len(saves(it) - before[it]) == count for it, count in counts.items()),
-        )
-
-    def read(self, topic):
-        """The committed records under each key, and all of them. Each key is in one partition."""
-        by_key, records, places = defaultdict(list), [], {}
-        for record in self.records(topic, "read_committed"):
-            assert places.setdefault(record.key(), record.partition()) == record.partition()
-            records.append(json.loads(record.value()))
-            by_key[int(record.key())].append(records[-1])
-        return by_key, records
+Period = tuple[str | int, ...]
 
 
 @pytest.fixture(scope="module")
@@ -119,6 +31,20 @@ def broker(tmp_path_factory):
         yield broker
     finally:
         broker.kill()
+
+
+@pytest.fixture
+def relay(broker: Broker) -> Iterator[Relay]:
+    yield broker.relay
+    broker.relay.fault = None
+
+
+@pytest.fixture(scope="module")
+def backlog(ledger: Ledger) -> Period:
+    """A period with enough for several transactions."""
+    after = ledger.now()
+    ledger.pay(6_000)
+    return "--after", after, "--until", ledger.now()
 
 
 def by_wallet(events):
@@ -230,3 +156,223 @@ def test_what_would_repeat_or_misorder_events_is_refused(ledger, broker, tmp_pat
     (tmp_path / "settings").write_text("\ufeff# Ours\r\nlinger.ms = 1\r\nlingre.ms=1\r\n")
     assert "`lingre.ms`" in ledger.run(*sink, "--kafka-config", tmp_path / "settings", code=1)
     assert broker.read("refused")[1] == []
+
+
+def check(ledger: Ledger, broker: Broker, topic: str, *period: str | int) -> None:
+    due = ledger.events(*period)
+    broker.wait_for(topic, len(due))
+    assert broker.read(topic)[1] == due
+
+
+def check_wallets(ledger: Ledger, broker: Broker, topic: str, *period: str | int) -> None:
+    due = by_wallet(ledger.events(*period))
+    broker.wait_for(topic, sum(map(len, due.values())))
+    assert broker.read(topic)[0] == due
+
+
+def settings(folder: Path, text: str) -> tuple[str, Path]:
+    (folder / "settings").write_text(text)
+    return "--kafka-config", folder / "settings"
+
+
+@pytest.mark.parametrize("late", [1, 2, 3, 4])
+def test_a_commit_that_arrives_within_the_next_transaction_commits_none_of_it(
+    ledger: Ledger, broker: Broker, relay: Relay, backlog: Period, tmp_path: Path, late: int
+) -> None:
+    commits, produced, is_held = itertools.count(1), itertools.count(1), threading.Event()
+    is_due, has_arrived, topic = threading.Event(), threading.Event(), f"late{late}"
+
+    def fault(request: Request) -> None:
+        if request.kind == END_TXN and next(commits) == late:
+            request.hang_up()
+            is_held.set()
+            is_due.wait(PATIENCE)
+            request.edit_answer = lambda _: has_arrived.set()
+        is_events = request.kind == PRODUCE and b".cursors" not in request.data[:200]
+        if is_events and is_held.is_set() and next(produced) == 2:
+            is_due.set()
+            has_arrived.wait(PATIENCE)
+
+    relay.fault = fault
+    ledger.run("feed", "--to", relay.url(topic), *backlog, *settings(tmp_path, "batch.size=50000"))
+    assert has_arrived.is_set()
+    check(ledger, broker, topic, *backlog)
+
+
+def test_each_record_comes_once_while_requests_are_delayed_and_lost_and_connections_break(
+    ledger: Ledger, broker: Broker, relay: Relay, backlog: Period, tmp_path: Path
+) -> None:
+    dice, broken = random.Random(1), []
+
+    def fault(request: Request) -> None:
+        if len(broken) < 16 and dice.random() < (0.3 if request.kind == END_TXN else 0.04):
+            broken.append(request.kind)
+            request.hang_up()
+            request.is_dropped = dice.random() < 0.3
+            time.sleep(dice.choice([0, 0.2, 0.4, 0.8]))
+
+    broker.create("rough", 3)
+    sink = "feed", "--to", relay.url("rough"), "--by", "wallet", "--timeout", "2m", *backlog
+    relay.fault = fault
+    ledger.run(*sink, *settings(tmp_path, "batch.size=10000"))
+    assert len(broken) > 5
+    check_wallets(ledger, broker, "rough", *backlog)
+
+
+def test_a_broker_too_slow_for_the_whole_backlog_gets_it_in_smaller_transactions(
+    ledger: Ledger, broker: Broker, relay: Relay, backlog: Period, tmp_path: Path
+) -> None:
+    relay.fault = lambda request: time.sleep(len(request.data) / 300_000)
+    slow = settings(tmp_path, "transaction.timeout.ms=2000\ncompression.type=none")
+    ledger.run("feed", "--to", relay.url("slow"), *backlog, *slow)
+    check(ledger, broker, "slow", *backlog)
+
+
+def test_a_sink_that_is_paused_until_its_transaction_is_aborted_goes_on(
+    ledger: Ledger, broker: Broker, relay: Relay, backlog: Period, tmp_path: Path
+) -> None:
+    produced, is_paused = itertools.count(1), threading.Event()
+
+    def fault(request: Request) -> None:
+        is_events = request.kind == PRODUCE and b".cursors" not in request.data[:200]
+        if is_events and next(produced) == 2:
+            sink.send_signal(signal.SIGSTOP)
+            is_paused.set()
+
+    relay.fault = fault
+    brief = settings(tmp_path, "transaction.timeout.ms=2000\nqueue.buffering.max.messages=100")
+    sink = ledger.start("feed", "--to", relay.url("paused"), *backlog, *brief)
+    assert is_paused.wait(PATIENCE)
+    time.sleep(3)
+    sink.send_signal(signal.SIGCONT)
+    assert sink.wait(PATIENCE) == 0
+    check(ledger, broker, "paused", *backlog)
+
+
+def test_batches_shrink_to_a_topics_limit_and_a_record_above_it_stops_the_sink(
+    ledger: Ledger, broker: Broker, backlog: Period
+) -> None:
+    broker.create("small", max_message_bytes=8_000)
+    ledger.run("feed", "--to", broker.url("small"), *backlog)
+    check(ledger, broker, "small", *backlog)
+    broker.create("tiny", max_message_bytes=150)
+    assert "max.message.bytes" in ledger.run("feed", "--to", broker.url("tiny"), *backlog, code=1)
+
+
+@pytest.mark.parametrize("codec", ["gzip", "zstd", "snappy"])
+def test_a_place_is_read_whichever_way_the_broker_compresses_it(
+    ledger: Ledger, broker: Broker, backlog: Period, codec: str
+) -> None:
+    broker.create(f"{codec}.cursors", cleanup_policy="compact", compression_type=codec)
+    for _ in range(2):
+        ledger.run("feed", "--to", broker.url(codec), *backlog)
+    check(ledger, broker, codec, *backlog)
+
+
+def test_no_error_or_stale_offset_from_a_broker_passes_for_having_no_place(
+    ledger: Ledger, broker: Broker, relay: Relay, backlog: Period
+) -> None:
+    name, edited = b"misled.cursors", []
+
+    def spoil(which: int, error: int) -> Callable[[Request], None]:
+        asked = itertools.count(1)
+
+        def edit(answer: bytearray) -> None:
+            # The partition's error, a timestamp and the offset.
+            at = answer.index(name) + len(name) + 5
+            struct.pack_into(">hqq", answer, at, error, -1, -1 if error else 0)
+            edited.append(error)
+
+        def fault(request: Request) -> None:
+            if request.kind == LIST_OFFSETS and name in request.data:
+                request.edit_answer = edit if next(asked) == which or not error else None
+
+        return fault
+
+    for relay.fault in None, spoil(1, 3), spoil(2, 3), spoil(3, 3), spoil(1, 6), spoil(0, 0):
+        ledger.run("feed", "--to", relay.url("misled"), *backlog)
+    assert set(edited) == {0, 3, 6}
+    check(ledger, broker, "misled", *backlog)
+
+
+@pytest.mark.parametrize("loss", ["expired", "deleted"])
+def test_a_sink_whose_place_is_lost_stops_and_names_the_cursor_to_go_on_from(
+    ledger: Ledger, broker: Broker, loss: str
+) -> None:
+    sink, cursors, after = ("feed", "--to", broker.url(loss)), f"{loss}.cursors", ledger.now()
+    broker.create(cursors, cleanup_policy="compact,delete", retention_ms=-1)
+    ledger.pay(10)
+    ledger.run(*sink, "--after", after, "--until", "now")
+    broker.wait_for(loss, 10)
+    if loss == "expired":
+        for it in broker.admin.delete_records([TopicPartition(cursors, 0, -1)]).values():
+            it.result(PATIENCE)
+    else:
+        broker.admin.delete_topics([cursors])[cursors].result(PATIENCE)
+        wait_until("it is gone", lambda: not broker.partitions(cursors))
+    ledger.pay(10)
+
+    first, *_, last = (it["cursor"] for it in broker.read(loss)[1])
+    for start in (), ("--after", "now"), ("--after", first):
+        assert f"--after {last}" in ledger.run(*sink, *start, "--until", "now", code=1)
+    ledger.run(*sink, "--after", last, "--until", "now")
+    ledger.pay(10)
+    ledger.run(*sink, "--until", (until := ledger.now()))
+    check(ledger, broker, loss, "--after", after, "--until", until)
+
+
+def test_a_new_topic_that_would_delete_its_cursors_is_refused(
+    ledger: Ledger, broker: Broker
+) -> None:
+    broker.create("brief.cursors")
+    said = ledger.run("feed", "--to", broker.url("brief"), "--until", "now", code=1)
+    assert "cleanup.policy=compact" in said and broker.read("brief")[1] == []
+
+
+def test_a_place_as_release_0_5_0_saved_it_is_gone_on_from(
+    ledger: Ledger, broker: Broker, backlog: Period
+) -> None:
+    broker.create("old.cursors")
+    cursor = ledger.events(*backlog)[-10]["cursor"]
+    old = Producer({**broker.config, "transactional.id": "meridian/old/feed/0of1"})
+    old.init_transactions(PATIENCE)
+    old.begin_transaction()
+    old.produce("old.cursors", cursor, "meridian/old/feed/0of1", partition=0)
+    old.commit_transaction(PATIENCE)
+    ledger.run("feed", "--to", broker.url("old"), *backlog)
+    check(ledger, broker, "old", "--after", cursor, *backlog[2:])
+
+
+@pytest.mark.parametrize("partitioner", ["murmur2_random", "consistent", "fnv1a_random"])
+def test_a_wallet_stays_in_the_partition_that_the_library_gives_it_when_more_are_added(
+    ledger: Ledger, broker: Broker, tmp_path: Path, partitioner: str
+) -> None:
+    topic, after = partitioner, ledger.now()
+    sink = "feed", "--to", broker.url(topic), "--by", "wallet", "--after", after, "--until"
+    own = settings(tmp_path, f"partitioner={partitioner}")
+    broker.create(topic, 3)
+    ledger.pay(100)
+    ledger.run(*sink, "now", *own)
+    other = Producer({**broker.config, "partitioner": partitioner})
+    broker.create(f"{topic}-twin", 3)
+    for wallet in range(1, 51):
+        other.produce(f"{topic}-twin", b"", str(wallet))
+    other.flush(PATIENCE)
+    places = {it.key(): it.partition() for it in broker.records(f"{topic}-twin", "read_committed")}
+
+    broker.admin.create_partitions([NewPartitions(topic, 5)])[topic].result(PATIENCE)
+    wait_until("they are known", lambda: broker.partitions(topic) == 5)
+    ledger.pay(100)
+    ledger.run(*sink, (until := ledger.now()), *own)
+    check_wallets(ledger, broker, topic, "--after", after, "--until", until)
+    assert all(places[it.key()] == it.partition() for it in broker.records(topic, "read_committed"))
+
+
+def test_its_topics_are_created_on_more_than_one_broker(
+    ledger: Ledger, broker: Broker, tmp_path: Path
+) -> None:
+    """It is the last, since the first broker remembers the second for a while."""
+    with broker.with_a_second(tmp_path):
+        ledger.run("feed", "--to", broker.url("safe"), "--kinds", "open", "--until", "now")
+        topics = broker.admin.list_topics(timeout=PATIENCE).topics
+        assert [len(topics[it].partitions[0].replicas) for it in ("safe", "safe.cursors")] == [2, 2]

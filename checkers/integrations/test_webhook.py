@@ -3,13 +3,17 @@
 import base64
 import itertools
 import os
+import re
 import threading
+import time
+from email.utils import formatdate
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 from standardwebhooks import Webhook
 
-from conftest import wait_until
+from conftest import Ledger, wait_until
 
 SECRETS = ["whsec_" + base64.b64encode(os.urandom(32)).decode() for _ in range(2)]
 HANG_UP = 0
@@ -22,13 +26,15 @@ class Handler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers["content-length"]))
         for secret in SECRETS:
             events = Webhook(secret).verify(body, dict(self.headers))["events"]
-        code = next(self.server.codes)
+        code = next(self.server.codes) if len(body) < self.server.bytes_max else 413
         self.server.requests.append((self.path, self.headers["webhook-id"], events, code))
         if code == HANG_UP:
             self.close_connection = True
             return
         self.send_response(code)
         self.send_header("location", "/elsewhere")
+        if code == 429:
+            self.send_header("retry-after", formatdate(time.time() + 3, usegmt=True))
         self.send_header("content-length", "0")
         self.end_headers()
 
@@ -40,6 +46,7 @@ class Handler(BaseHTTPRequestHandler):
 def receiver(tmp_path):
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.requests, server.codes = [], itertools.repeat(204)
+        server.bytes_max = 100_000
         server.secrets, server.cursor = tmp_path / "secrets", tmp_path / "cursor"
         server.secrets.write_text("\ufeff" + "\r\n".join(SECRETS) + "\r\n")
         server.sink = (
@@ -119,3 +126,79 @@ def test_bad_input_and_a_receiver_that_is_gone_stop_it_without_moving_its_place(
     receiver.codes = itertools.repeat(204)
     ledger.run(*receiver.sink, "--until", (until := ledger.now()))
     assert taken(receiver) == ledger.events("--until", until)
+
+
+def test_requests_shrink_to_what_the_receiver_takes_and_wait_for_the_date_that_it_asks(
+    ledger: Ledger, receiver: ThreadingHTTPServer
+) -> None:
+    after = ledger.now()
+    ledger.pay(500)
+    period, began = ("--after", after, "--until", ledger.now()), time.monotonic()
+    receiver.codes = itertools.chain([429], receiver.codes)
+    receiver.bytes_max = 20_000
+    ledger.run(*receiver.sink, *period)
+    assert time.monotonic() - began > 3
+    assert taken(receiver) == ledger.events(*period)
+
+
+def test_a_second_sink_cannot_share_a_cursor_file_and_a_save_keeps_its_mode(
+    ledger: Ledger, receiver: ThreadingHTTPServer
+) -> None:
+    first = ledger.start(*receiver.sink, "--after", "now")
+    wait_until("it has begun", receiver.cursor.exists)
+    assert "another sink" in ledger.run(*receiver.sink, "--until", "now", code=1)
+    first.kill()
+    first.wait()
+    receiver.cursor.chmod(0o640)
+    ledger.run(*receiver.sink, "--until", "now")
+    assert receiver.cursor.stat().st_mode & 0o777 == 0o640
+
+
+def test_an_event_too_large_for_a_request_comes_in_pieces_that_each_have_a_new_cursor(
+    ledger: Ledger, receiver: ThreadingHTTPServer
+) -> None:
+    after, wallets = ledger.now(), range(10**19, 10**19 + 1_000)
+    ledger.json("open", f"{wallets[0]}-{wallets[-1]}", "--currency", "USDC", "--balance", 10**17)
+    legs = [f"{it}:-{9 * 10**15}" for it in wallets[1:]] + [f"{wallets[0]}:{999 * 9 * 10**15}"]
+    ledger.json("hold", "--id", 1, "--expires", "1d", "--reference", "wide", *legs)
+    ledger.pay(1)
+    period = "--after", after, "--until", ledger.now()
+    ledger.run(*receiver.sink, *period)
+    assert {code for *_, code in receiver.requests} == {204}
+
+    got, due = taken(receiver), ledger.events(*period)
+    pieces, hold = [it for it in got if "piece" in it], due.pop(-2)
+    assert [it.pop("piece") for it in pieces] == [[number, 5] for number in range(1, 6)]
+    assert got == [*due[:-1], *pieces, due[-1]]
+    lists = "legs", "currencies", "held", "hold_legs"
+    assert {**pieces[-1], **{key: sum((it[key] for it in pieces), []) for key in lists}} == hold
+    assert "cursor" in ledger.run("feed", "--after", pieces[0]["cursor"], code=2)
+
+
+@pytest.mark.parametrize("is_ahead", [False, True])
+def test_after_a_restore_it_names_the_exact_place_to_go_on_from(
+    ledger: Ledger, receiver: ThreadingHTTPServer, tmp_path: Path, is_ahead: bool
+) -> None:
+    after = ledger.now()
+    ledger.pay(500)
+    events = ledger.events("--after", after, "--until", "now")
+    ledger.run("backup", "--to", tmp_path / "backup")
+    if is_ahead:
+        ledger.pay(1)
+        done, last = len(events), ledger.events("--after", after, "--until", "now")[-1]
+    else:
+        done = next(it for it in range(1, 500) if events[it - 1]["ts"] == events[it]["ts"])
+        last = events[done - 1]
+    receiver.cursor.write_text(last["cursor"])
+
+    restored = Ledger(tmp_path / "restored")
+    restored.run("restore", "--from", tmp_path / "backup", "--dir", restored.folder, "--lanes", 1)
+    try:
+        restored.up()
+        said = restored.run(*receiver.sink, "--until", "now", code=1)
+        assert ("not in the backup" in said) == is_ahead
+        receiver.cursor.unlink()
+        restored.run(*receiver.sink, *re.search(r"--after \w+", said)[0].split(), "--until", "now")
+    finally:
+        restored.run("down", "--dir", restored.folder)
+    assert [it["id"] for it in taken(receiver)] == [it["id"] for it in events[done:]]

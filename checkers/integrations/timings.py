@@ -18,8 +18,8 @@ from pathlib import Path
 import duckdb
 from confluent_kafka import Consumer, TopicPartition
 
+from broker import Broker
 from conftest import Ledger
-from test_kafka import Broker
 
 WALLETS = 1_000_000
 SECONDS = 5

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use meridian_model::{
     Action, Amendment, Currency, Expiry, Kind, Operation, Step, Transfer, WalletId,
@@ -11,6 +12,8 @@ use serde::Serialize;
 use super::json::{ShownId, ShownIdentity};
 use super::limits::{Cap, spell_debit_limit};
 use super::times::date;
+
+pub const ALL_WALLETS: RangeInclusive<WalletId> = 0..=WalletId::MAX;
 
 type Changes = Vec<(WalletId, i64)>;
 
@@ -74,14 +77,14 @@ struct Details {
 
 impl<'a> From<&'a Transfer> for Content<'a> {
     fn from(transfer: &'a Transfer) -> Self {
-        Self::of(transfer, None)
+        Self::of(transfer, &ALL_WALLETS)
     }
 }
 
 impl<'a> Content<'a> {
-    /// With `only`, its lists have that wallet's entries alone.
-    pub fn of(transfer: &'a Transfer, only: Option<WalletId>) -> Self {
-        let is_shown = |wallet| only.is_none_or(|only| only == wallet);
+    /// Its lists have only the entries of the wallets that are `shown`.
+    pub fn of(transfer: &'a Transfer, shown: &RangeInclusive<WalletId>) -> Self {
+        let is_shown = |wallet| shown.contains(&wallet);
         let legs = transfer.legs.iter().filter(|leg| is_shown(leg.wallet));
         Self {
             owner: transfer.identity.owner,

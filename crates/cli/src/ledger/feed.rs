@@ -1,23 +1,20 @@
 //! `feed`: a line for each event, printed as it happens.
 
 use std::io::{self, BufWriter, Write};
+use std::ops::RangeInclusive;
 
-use anyhow::Context;
 use meridian_client::{Client, Cursor, Error, Role};
 use meridian_model::feed::{Event, Kind, Partition, Query};
-use meridian_model::{Currency, Kind as OperationKind, NamedWallet, Reason, Verdict, WalletId};
+use meridian_model::{Currency, Kind as OperationKind, Reason, Verdict, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
-use super::content::Content;
+use super::content::{ALL_WALLETS, Content};
 use super::json::{as_text, ts_and_time};
 use super::names::Named;
-use super::sink::{Delivery, Target};
+use super::sink::{Delivery, Target, rejected_place};
 use super::times::{self, Moment, Start, date};
 use super::{Failed, Session, explain};
-
-const SAVED_ADVICE: &str = "cannot go on from the sink's saved place. To start afresh, give --after, \
-    and a new --name or --cursor-file";
 
 #[derive(clap::Args)]
 #[command(after_help = times::HELP)]
@@ -93,9 +90,10 @@ fn partition(text: &str) -> Result<Partition, &'static str> {
 
 impl Feed {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (client, _) = self.session.connect(Role::Auditor)?;
+        let (client, cluster) = self.session.connect(Role::Auditor)?;
         if let Some(target) = self.delivery.to.clone() {
-            return self.deliver(&client, target).await;
+            let restored = cluster.restored.map(|it| Timestamp::from_nanos(it.ts));
+            return self.deliver(&client, target, restored).await;
         }
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
         let Err(error) = self.follow(&client, &mut out).await else { return Ok(()) };
@@ -111,14 +109,24 @@ impl Feed {
         Err(explain(error))
     }
 
-    async fn deliver(&self, client: &Client, target: Target) -> anyhow::Result<()> {
+    async fn deliver(
+        &self,
+        client: &Client,
+        target: Target,
+        restored: Option<Timestamp>,
+    ) -> anyhow::Result<()> {
         // Before the sink is opened, which may take a while.
         let asked = self.query(client).await.map_err(explain)?;
-        let sink = self.delivery.open(target, self.part, self.session.timeout).await?;
+        let after = match self.after {
+            Some(Start::Cursor(cursor)) => Some(cursor),
+            _ => None,
+        };
+        let sink = self.delivery.open(target, self.part, after, self.session.timeout).await?;
         let Some(cursor) = sink.saved() else {
             return self.delivery.run(client, asked, &self.kinds, sink).await;
         };
-        let saved = client.feed_after(cursor, self.part).map_err(explain).context(SAVED_ADVICE)?;
+        let saved = (client.feed_after(cursor, self.part))
+            .map_err(|error| rejected_place(error, cursor, client, restored))?;
         eprintln!("going on from its saved place, at {}", date(saved.after.timestamp));
         let query = Query { until: asked.until, ..saved };
         if query.is_finished() {
@@ -146,9 +154,9 @@ impl Feed {
         while let Some(events) = feed.next().await? {
             for event in events.iter().filter(|it| self.kinds.has(it)) {
                 let (ts, cursor) = (event.position.timestamp, client.feed_cursor(query, event));
-                let details = Details::of(event, None);
+                let line = Line::new(event, cursor, &ALL_WALLETS);
+                let details = &line.details;
                 if self.session.output.json {
-                    let line = Line { details, ts, cursor };
                     crate::json::write(&mut *out, &line)?;
                     out.write_all(b"\n")?;
                 } else if self.cursors {
@@ -170,17 +178,33 @@ pub struct Line<'a> {
     #[serde(flatten, serialize_with = "ts_and_time")]
     ts: Timestamp,
     #[serde(serialize_with = "as_text")]
-    cursor: Cursor,
+    cursor: LineCursor,
+    /// Its number from 1, and how many its event has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    piece: Option<[usize; 2]>,
+}
+
+/// A receiver skips the cursors that it has seen, and may resume from the last. So only the last piece of an event
+/// has its cursor, and each other has its own number after that.
+struct LineCursor(Cursor, Option<usize>);
+
+impl std::fmt::Display for LineCursor {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.fmt(f)?;
+        self.1.map_or(Ok(()), |number| write!(f, "-{number}"))
+    }
 }
 
 impl<'a> Line<'a> {
-    pub fn new(event: &'a Event, cursor: Cursor) -> Self {
-        Self { details: Details::of(event, None), ts: event.position.timestamp, cursor }
+    /// Its lists have only the entries of the wallets that are `shown`.
+    pub fn new(event: &'a Event, cursor: Cursor, shown: &RangeInclusive<WalletId>) -> Self {
+        let (details, ts) = (Details::of(event, shown), event.position.timestamp);
+        Self { details, ts, cursor: LineCursor(cursor, None), piece: None }
     }
 
-    /// With only that wallet's entries in its lists.
-    pub fn for_wallet(event: &'a Event, cursor: Cursor, wallet: &'a WalletId) -> Self {
-        Self { details: Details::of(event, Some(wallet)), ts: event.position.timestamp, cursor }
+    pub fn into_piece(self, number: usize, count: usize) -> Self {
+        let cursor = LineCursor(self.cursor.0, (number < count).then_some(number));
+        Self { cursor, piece: Some([number, count]), ..self }
     }
 }
 
@@ -215,10 +239,10 @@ enum Details<'a> {
 }
 
 impl<'a> Details<'a> {
-    fn of(event: &'a Event, only: Option<&'a WalletId>) -> Self {
+    fn of(event: &'a Event, shown: &RangeInclusive<WalletId>) -> Self {
         match &event.kind {
             Kind::Decided { transfer, outcome, currency } => {
-                let content = Content::of(transfer, only.copied()).in_currency(*currency);
+                let content = Content::of(transfer, shown).in_currency(*currency);
                 match (outcome.verdict, EventKind::of(event)) {
                     (Verdict::Declined { wallet }, _) => {
                         let reason = outcome.reason.map_or("", Reason::name);
@@ -237,11 +261,10 @@ impl<'a> Details<'a> {
                 }
             }
             Kind::Opened { terms, wallets, names } => Self::Open {
-                names: match only {
-                    Some(&it) => Vec::from_iter(NamedWallet::among(names, it).map(Named::from)),
-                    None => names.iter().map(Named::from).collect(),
-                },
-                wallets: only.map_or(wallets, std::slice::from_ref),
+                names: (names.iter().filter(|it| shown.contains(&it.wallet)).map(Named::from))
+                    .collect(),
+                wallets: &wallets[wallets.partition_point(|it| it < shown.start())
+                    ..wallets.partition_point(|it| it <= shown.end())],
                 currency: terms.currency,
                 balance: terms.opening_balance,
                 overdraft: terms.overdraft_limit,

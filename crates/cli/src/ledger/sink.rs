@@ -1,15 +1,18 @@
 //! `feed --to`: one thread reads the feed and writes its events as JSON, while another delivers them.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use meridian_client::{Client, Cursor, Error};
-use meridian_model::WalletId;
 use meridian_model::feed::{Event, Kind, Partition, Query};
+use meridian_model::{Invalid, Position, WalletId};
 use meridian_sinks::{Kafka, KafkaOptions, Record, Sink, Webhook, WebhookOptions};
+use meridian_time::Timestamp;
 use tokio::sync::mpsc;
 
+use super::content::ALL_WALLETS;
 use super::explain;
 use super::feed::{Kinds, Line};
 use crate::common::Usage;
@@ -19,6 +22,9 @@ const PAGES_WAITING: usize = 256;
 /// An idle feed saves its place this often, so that a restart has little to read again.
 const IDLE_SAVE_GAP: Duration = Duration::from_secs(10);
 const OUTAGE_GAP: Duration = Duration::from_millis(500);
+/// Of an event that is too large for a webhook. Each takes up to 400 bytes, with the longest name.
+const PIECE_WALLETS: usize = 200;
+const NEW_PLACE: &str = "and a new --name or --cursor-file";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Delivery")]
@@ -84,6 +90,7 @@ impl Delivery {
         &self,
         target: Target,
         part: Partition,
+        after: Option<Cursor>,
         timeout: Duration,
     ) -> Result<Box<dyn Sink>> {
         let misuse = |why: &str| Err(Usage(why.into()).into());
@@ -97,7 +104,7 @@ impl Delivery {
             (Target::Kafka { brokers, topic }, None, None) => {
                 let (name, settings) =
                     (self.name.clone().unwrap_or("feed".into()), self.kafka_config.clone());
-                let options = KafkaOptions { brokers, topic, name, part, settings, timeout };
+                let options = KafkaOptions { brokers, topic, name, part, after, settings, timeout };
                 tokio::task::spawn_blocking(move || {
                     Ok(Box::new(Kafka::open(&options)?) as Box<dyn Sink>)
                 })
@@ -158,6 +165,15 @@ impl Delivery {
                     tokio::time::sleep(OUTAGE_GAP).await;
                     continue;
                 }
+                Err(
+                    error @ Error::Invalid(
+                        Invalid::HistoryLost { after } | Invalid::CursorTooOld { after },
+                    ),
+                ) => {
+                    return Err(anyhow!(
+                        "{error}\nStart again with --after {after} {NEW_PLACE}, and compare with what was delivered since then."
+                    ));
+                }
                 Err(error) => return Err(explain(error)),
             };
             let mut records = Vec::with_capacity(events.len());
@@ -175,26 +191,86 @@ impl Delivery {
     }
 
     fn add_records(&self, event: &Event, cursor: Cursor, records: &mut Vec<Record>) -> Result<()> {
-        let mut add = |key, line: Line| {
+        let record = |key, line: Line, rest| {
             let mut json = Vec::with_capacity(256);
             crate::json::write(&mut json, &line)?;
-            records.push(Record { key, json, cursor });
-            anyhow::Ok(())
+            anyhow::Ok(Record { key, json, cursor, rest })
         };
-        let mut add_for = |wallet: &WalletId| add(*wallet, Line::for_wallet(event, cursor, wallet));
-        match (&event.kind, self.by) {
-            (Kind::Decided { transfer, .. }, Some(By::Wallet)) => {
-                let owner = &transfer.identity.owner;
-                let has_no_leg = transfer.legs.iter().all(|leg| leg.wallet != *owner);
-                let wallets = transfer.legs.iter().map(|leg| &leg.wallet);
-                wallets.chain(has_no_leg.then_some(owner)).try_for_each(add_for)
+        if self.by == Some(By::Wallet) {
+            let wallets = wallets_of(event);
+            for (&it, rest) in wallets.iter().zip((0..wallets.len()).rev()) {
+                records.push(record(it, Line::new(event, cursor, &(it..=it)), rest)?);
             }
-            (Kind::Opened { wallets, .. }, Some(By::Wallet)) => {
-                wallets.iter().try_for_each(&mut add_for)
-            }
-            _ => add(event.position.identity.owner, Line::new(event, cursor)),
+            return Ok(());
         }
+        let owner = event.position.identity.owner;
+        let whole = record(owner, Line::new(event, cursor, &ALL_WALLETS), 0)?;
+        if whole.json.len() < Webhook::BODY_BYTES_MAX
+            || !matches!(self.to, Some(Target::Webhook(_)))
+        {
+            records.push(whole);
+            return Ok(());
+        }
+        let pieces = pieces_of(wallets_of(event));
+        for (shown, number) in pieces.iter().zip(1..) {
+            let line = Line::new(event, cursor, shown).into_piece(number, pieces.len());
+            records.push(record(owner, line, pieces.len() - number)?);
+        }
+        Ok(())
     }
+}
+
+fn wallets_of(event: &Event) -> Vec<WalletId> {
+    match &event.kind {
+        Kind::Decided { transfer, .. } => {
+            let mut wallets = Vec::from_iter(transfer.legs.iter().map(|leg| leg.wallet));
+            let owner = transfer.identity.owner;
+            wallets.extend((!wallets.contains(&owner)).then_some(owner));
+            wallets
+        }
+        Kind::Opened { wallets, .. } => wallets.clone(),
+        Kind::Complete => vec![],
+    }
+}
+
+/// Ranges that share out all wallets, each with [`PIECE_WALLETS`] of these at most.
+fn pieces_of(mut wallets: Vec<WalletId>) -> Vec<RangeInclusive<WalletId>> {
+    wallets.sort_unstable();
+    let cuts = || wallets.iter().copied().step_by(PIECE_WALLETS).skip(1);
+    let ends = cuts().map(|it| it - 1).chain([WalletId::MAX]);
+    [0].into_iter().chain(cuts()).zip(ends).map(|(start, end)| start..=end).collect()
+}
+
+/// Why the saved place is of no use here, and where to go on. `restored` is the time of the cluster's backup.
+///
+/// Events share timestamps, so only a cursor can say where a sink had come to.
+pub fn rejected_place(
+    error: Error,
+    saved: Cursor,
+    client: &Client,
+    restored: Option<Timestamp>,
+) -> anyhow::Error {
+    let cannot = format!("cannot go on from the sink's saved place: {error}");
+    if !matches!(error, Error::Invalid(Invalid::Cursor)) {
+        return anyhow!(
+            "{cannot}\nGive the same --part as before. To start afresh, give --after {NEW_PLACE}."
+        );
+    }
+    let after = restored.map_or(saved.position(), |it| saved.position().min(Position::end_of(it)));
+    let cursor = client.feed_start(Query { after, ..Query::after_time(after.timestamp) });
+    let caveat = match restored {
+        Some(restored) if after < saved.position() => {
+            format!(" The events that it delivered after {restored} are not in the backup.")
+        }
+        Some(_) => String::new(),
+        None => format!(
+            " But if the time that was restored is before {}, give that time.",
+            after.timestamp
+        ),
+    };
+    anyhow!(
+        "{cannot}\nIf this cluster was restored from the one that it read, go on with --after {cursor} {NEW_PLACE}.{caveat}"
+    )
 }
 
 /// A new sink saves its `start` first, or a restart would take `--after now` anew, and leave a gap.

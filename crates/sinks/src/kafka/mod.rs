@@ -1,44 +1,42 @@
 //! Kafka, exactly once: each transaction has some records and the cursor after them.
 //!
 //! The cursors are in a compacted topic. A consumer group's offsets would be simpler, but Kafka forgets those
-//! after a week, and the feed would then start over. A sink's transactional id is also its cursor's key, so
-//! opening it stops any earlier process, and settles that one's last transaction, before the cursor is read.
+//! after a week, and the feed would then start over. A sink's transactional id is also its cursor's key.
+//!
+//! A start and every failure are handled alike: begin a new [`Epoch`], which settles the last transaction, and then
+//! read the saved place to learn how that ended.
 
+mod epoch;
 mod log;
+mod pace;
+mod places;
+mod retries;
+mod settings;
+mod topics;
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use meridian_api::Cursor;
 use meridian_model::feed::Partition;
-use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
-use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
-use rdkafka::metadata::Metadata;
-use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
-use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+use rdkafka::Offset;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::producer::BaseRecord;
 
-use self::log::Log;
-use crate::{Record, Sink, lines_of};
+use self::epoch::{Connected, Epoch};
+use self::pace::Pace;
+use self::places::{Places, Saved};
+use self::retries::{Retries, code_of};
+use self::settings::Settings;
+use self::topics::Topics;
+use crate::{Record, Sink, count_that_fit};
 
-const CURSORS_SUFFIX: &str = ".cursors";
 /// A transaction costs the brokers several writes, whatever it holds.
 const TRANSACTION_GAP: Duration = Duration::from_millis(100);
 const STEP_TIME: Duration = Duration::from_secs(10);
-/// Longer than another sink's abandoned transaction can hide the end of the cursors.
-const CURSORS_TIME: Duration = Duration::from_secs(120);
-/// Some causes, such as a record that is too large, never pass.
-const ABORTS_MAX: u32 = 5;
-
-/// A file of settings may change these. The partitioner is Java's, so that other producers' keys agree.
-const DEFAULTS: [(&str, &str); 4] = [
-    ("partitioner", "murmur2_random"),
-    ("compression.type", "lz4"),
-    ("queue.buffering.max.messages", "1000000"),
-    ("transaction.timeout.ms", "60000"),
-];
+/// If a topic rejects such batches too, it is a single record that it cannot take.
+const BATCH_BYTES_MIN: usize = 256;
 
 pub struct KafkaOptions {
     /// `HOST:PORT`, or several with commas between.
@@ -47,6 +45,8 @@ pub struct KafkaOptions {
     /// With the part, it tells this sink from others that write to the topic.
     pub name: String,
     pub part: Partition,
+    /// Where it is to start if it has no place, if that was given as a cursor. It can stand in for a lost place.
+    pub after: Option<Cursor>,
     /// It has librdkafka's properties, each as `NAME=VALUE` on a line.
     pub settings: Option<PathBuf>,
     /// For reaching the brokers at the start.
@@ -54,76 +54,227 @@ pub struct KafkaOptions {
 }
 
 pub struct Kafka {
-    producer: BaseProducer<Log>,
-    topic: String,
-    cursors: String,
+    settings: Settings,
+    topics: Topics,
     id: String,
+    /// The offset of this process's first marker. A later one under that key is a newer process's.
+    started: Option<i64>,
+    epoch: Option<Epoch>,
+    /// The last place that is known to be committed.
     saved: Option<Cursor>,
+    /// Over how many the keys are spread. With more, a key would move, and its records could pass each other.
+    partitions: i32,
+    pace: Pace,
 }
 
 impl Kafka {
     pub fn open(options: &KafkaOptions) -> Result<Self> {
         let KafkaOptions { brokers, topic, name, part, timeout, .. } = options;
-        let (family, cursors) =
-            (format!("meridian/{topic}/{name}/"), format!("{topic}{CURSORS_SUFFIX}"));
-        let (id, config) =
-            (format!("{family}{}of{}", part.index(), part.count()), config_of(options)?);
-        let producer: BaseProducer<Log> =
-            config.clone().set("transactional.id", &id).create_with_context(Log::default())?;
-        // The cause of a failure, such as a wrong password, comes as an event.
-        let known = (producer.client().fetch_metadata(None, *timeout))
-            .inspect_err(|_| producer.poll(TRANSACTION_GAP))
+        let (family, settings) = (format!("meridian/{topic}/{name}/"), Settings::of(options)?);
+        let mut sink = Self {
+            id: format!("{family}{}of{}", part.index(), part.count()),
+            pace: Pace::new(settings.transaction_time),
+            settings,
+            topics: Topics::new(topic),
+            started: None,
+            epoch: None,
+            saved: None,
+            partitions: 0,
+        };
+        let known = (Connected::new(&sink.settings, &sink.id)?.reach(*timeout))
             .with_context(|| format!("cannot reach Kafka at {brokers}"))?;
-        create_topics(&config, &known, topic, &cursors)
-            .with_context(|| format!("cannot create the topics `{topic}` and `{cursors}`"))?;
-        persist(|| producer.init_transactions(STEP_TIME))
-            .context("cannot use Kafka's transactions")?;
+        sink.retry(|it| it.topics.create_missing(&it.settings, &known))?;
+        sink.retry(|it| it.check_cursors_last())?;
+        let places = sink.retry(Self::begin_epoch)?;
 
-        let mut saved = read_cursors(&config, &cursors, &id)
-            .with_context(|| format!("cannot read `{cursors}`"))?;
         let same_split = format!("of{}", part.count());
         if let Some(other) =
-            saved.keys().find(|it| it.starts_with(&family) && !it.ends_with(&same_split))
+            places.by_key.keys().find(|it| it.starts_with(&family) && !it.ends_with(&same_split))
         {
             bail!(
                 "`{other}` has delivered to this topic with another number of parts, so events would come twice. \
                  Stop all parts at one time with --until, and start the new ones with that --after and a new --name"
             );
         }
-        let saved = saved.remove(&id).map(|text| {
-            text.parse().map_err(|_| anyhow!("`{cursors}` has a bad cursor for `{id}`"))
-        });
-        Ok(Self { producer, topic: topic.clone(), cursors, id, saved: saved.transpose()? })
+        sink.saved = places.cursor(&sink.id)?;
+        if sink.saved.is_none() {
+            sink.prove_it_is_new(&places, options)?;
+        }
+        if let Some(used) = places.by_key.get(&sink.id).and_then(|it| it.partitions)
+            && used < sink.partitions
+        {
+            tracing::warn!(
+                used,
+                "partitions were added, which this sink leaves empty to keep each key's order"
+            );
+            sink.partitions = used;
+        }
+        Ok(sink)
     }
 
-    fn transact(&self, records: &[Record], reached: Cursor) -> KafkaResult<()> {
-        self.producer.begin_transaction()?;
-        for record in records {
-            self.send(
-                BaseRecord::to(&self.topic).key(&*record.key.to_string()).payload(&record.json),
-            )?;
-        }
-        let cursor = reached.to_string();
-        self.send(
-            BaseRecord::to(&self.cursors).partition(0).key(&*self.id).payload(cursor.as_bytes()),
-        )?;
-        // The library's own flush looks only every 100 ms.
-        while self.producer.in_flight_count() > 0 {
-            self.producer.poll(Duration::from_millis(1));
-        }
-        persist(|| self.producer.commit_transaction(STEP_TIME))
-    }
-
-    fn send(&self, mut record: BaseRecord<str, [u8]>) -> KafkaResult<()> {
+    fn retry<T>(&mut self, step: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
+        let mut retries = Retries::default();
         loop {
-            match self.producer.send(record) {
-                Err((KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull), unsent)) => {
-                    record = unsent
-                }
-                sent => return sent.map_err(|(error, _)| error),
+            match step(self) {
+                Ok(done) => return Ok(done),
+                Err(error) => retries.after(error)?,
             }
-            self.producer.poll(Duration::from_millis(10));
         }
+    }
+
+    /// A topic that is in use already may stay so, since the loss of a place would be noticed.
+    fn check_cursors_last(&self) -> Result<()> {
+        if self.topics.cursors_expire(&self.settings)? {
+            let (topic, reader) = (&self.topics.cursors, self.settings.reader(&self.id)?);
+            let why = format!(
+                "Kafka deletes the old records of `{topic}`, so a sink that is off for long would lose its place. \
+                 Give that topic cleanup.policy=compact"
+            );
+            ensure!(places::offset_at(&reader, topic, 0, Offset::End)? > 0, why);
+            tracing::warn!(why);
+        }
+        Ok(())
+    }
+
+    /// The places that it gives are final, since nothing of an earlier epoch can commit any more.
+    fn begin_epoch(&mut self) -> Result<Places> {
+        self.epoch = None;
+        let (Topics { events, cursors }, id) = (&self.topics, &self.id);
+        let connected = Connected::new(&self.settings, id)?;
+        let count = (connected.partition_count(events))
+            .with_context(|| format!("cannot find the topic `{events}`"))?;
+        if self.started.is_none() {
+            self.partitions = count;
+        }
+        let epoch = connected.take_over().context("cannot use Kafka's transactions")?;
+
+        let (started, resumed) = (format!("started/{id}"), format!("resumed/{id}"));
+        let key = if self.started.is_none() { &started } else { &resumed };
+        let marker = (epoch.begin()?.commit_with(Saved::record(cursors, key, "", self.partitions)))
+            .with_context(|| format!("cannot write to `{cursors}`"))?;
+        let own_start = *self.started.get_or_insert(marker.offset);
+        let in_doubt = KafkaError::Global(RDKafkaErrorCode::NetworkException);
+        let epoch = marker.epoch.ok_or(in_doubt)?;
+
+        let places = Places::read(&self.settings.reader(id)?, cursors, marker.offset)?;
+        ensure!(
+            places.by_key.get(&started).is_none_or(|it| it.offset <= own_start),
+            "a newer process with the same name has taken over from this one"
+        );
+        self.epoch = Some(epoch);
+        Ok(places)
+    }
+
+    /// It has no place, which may be because Kafka has deleted that.
+    fn prove_it_is_new(&mut self, places: &Places, options: &KafkaOptions) -> Result<()> {
+        let mut strays = self.retry(|it| {
+            let (reader, topic) = (it.settings.reader(&it.id)?, &it.topics.events);
+            let lasts = (0..it.partitions).map(|it| places::last_event(&reader, topic, it));
+            (lasts.filter_map(Result::transpose).collect::<Result<Vec<_>, _>>())
+                .with_context(|| format!("cannot read the end of `{topic}`"))
+        })?;
+        strays.retain(|it| !places.covers(*it));
+        if !strays.is_empty() {
+            // Another sink may have written them since.
+            let places = self.retry(Self::begin_epoch)?;
+            strays.retain(|it| !places.covers(*it));
+        }
+        if strays.is_empty() && !places.has_lost_its_start {
+            return Ok(());
+        }
+        let own =
+            strays.into_iter().filter(|it| it.origin().is_some_and(|it| it.0 == options.part));
+        let last = own.max_by_key(|it| it.position());
+        if options
+            .after
+            .is_some_and(|after| last.is_none_or(|it| it.position() <= after.position()))
+        {
+            return Ok(());
+        }
+        let Topics { events, cursors } = &self.topics;
+        let advice = match last {
+            Some(last) => {
+                format!("To go on after the last event in `{events}`, give --after {last}")
+            }
+            None => format!("Give --after with the cursor of the last event that `{events}` got"),
+        };
+        bail!(
+            "`{cursors}` has lost records, and has no place for `{}`, so events could be skipped or repeated. \
+             That topic needs cleanup.policy=compact. {advice}",
+            self.id
+        )
+    }
+
+    fn transact(&mut self, epoch: Epoch, records: &[Record], place: Cursor) -> Result<()> {
+        let mut transaction = epoch.begin()?;
+        for record in records {
+            let key = record.key.to_string();
+            let partition = self.settings.partition(&key, self.partitions);
+            let record = BaseRecord::to(&self.topics.events).key(&*key).payload(&record.json[..]);
+            transaction.send(BaseRecord { partition, ..record })?;
+        }
+        let text = place.to_string();
+        let cursor = Saved::record(&self.topics.cursors, &self.id, &text, self.partitions);
+        self.epoch = transaction.commit_with(cursor)?.epoch;
+        Ok(())
+    }
+
+    /// Commits the first few events, and gives the number of their records.
+    fn deliver_some(&mut self, records: &[Record], reached: Cursor) -> Result<usize> {
+        let mut retries = Retries::default();
+        // The records and the place of a transaction that has failed, and may have committed all the same.
+        let mut unsettled: Option<(usize, Cursor)> = None;
+        loop {
+            let Some(epoch) = self.epoch.take() else {
+                let found = self.retry(Self::begin_epoch)?.cursor(&self.id)?;
+                if let Some((count, _)) = unsettled.take().filter(|it| Some(it.1) == found) {
+                    self.saved = found;
+                    return Ok(count);
+                }
+                ensure!(
+                    found == self.saved,
+                    "the saved place is not where this sink left it: a newer process has moved it, or Kafka has lost it"
+                );
+                continue;
+            };
+            let fitting = count_that_fit(records, self.pace.bytes);
+            let count = fitting + records[..fitting].last().map_or(0, |it| it.rest);
+            let is_full = count < records.len();
+            let place = if is_full { records[count - 1].cursor } else { reached };
+            let began = Instant::now();
+            let Err(error) = self.transact(epoch, &records[..count], place) else {
+                self.pace.committed(is_full, began.elapsed());
+                self.saved = Some(place);
+                return Ok(count);
+            };
+            unsettled = Some((count, place));
+            self.pace.failed();
+            use RDKafkaErrorCode::{MessageBatchTooLarge, MessageSizeTooLarge};
+            if matches!(code_of(&error), Some(MessageSizeTooLarge | MessageBatchTooLarge)) {
+                self.shrink_batches(&records[..count], error)?;
+            } else {
+                retries
+                    .after(error.context(format!("cannot deliver to `{}`", self.topics.events)))?;
+            }
+        }
+    }
+
+    fn shrink_batches(&mut self, rejected: &[Record], error: anyhow::Error) -> Result<()> {
+        let Self { settings: Settings { batch_bytes, .. }, topics, .. } = self;
+        if *batch_bytes <= BATCH_BYTES_MIN {
+            let largest = rejected.iter().map(|it| it.json.len()).max().unwrap_or(0);
+            return Err(error.context(format!(
+                "`{}` does not take a record of {largest} bytes. Raise its max.message.bytes",
+                topics.events
+            )));
+        }
+        *batch_bytes = crate::bytes_of(rejected).min(*batch_bytes) / 2;
+        *batch_bytes = BATCH_BYTES_MIN.max(*batch_bytes);
+        tracing::warn!(
+            batch_bytes,
+            "Kafka has rejected a batch as too large, and gets smaller ones"
+        );
+        Ok(())
     }
 }
 
@@ -132,125 +283,12 @@ impl Sink for Kafka {
         self.saved
     }
 
-    fn deliver(&mut self, records: &[Record], reached: Cursor) -> Result<()> {
-        let (began, mut aborts) = (Instant::now(), 0);
-        while let Err(error) = self.transact(records, reached) {
-            // Only an abort that succeeds proves that the records may be sent again.
-            let aborted = persist(|| self.producer.abort_transaction(STEP_TIME));
-            aborts += 1;
-            if let Some((_, why)) = self.producer.client().fatal_error() {
-                bail!(
-                    "Kafka has stopped this sink, perhaps for a newer process with the same name: {why}"
-                );
-            }
-            ensure!(aborted.is_ok() && aborts < ABORTS_MAX, "cannot deliver to Kafka: {error}");
-            tracing::warn!(%error, "a transaction was aborted, and is sent again");
+    fn deliver(&mut self, mut records: &[Record], reached: Cursor) -> Result<()> {
+        let began = Instant::now();
+        while !records.is_empty() || self.saved != Some(reached) {
+            records = &records[self.deliver_some(records, reached)?..];
         }
         std::thread::sleep(TRANSACTION_GAP.saturating_sub(began.elapsed()));
         Ok(())
-    }
-}
-
-/// A step of a transaction that has timed out is still under way, and must be asked for again.
-fn persist(step: impl Fn() -> KafkaResult<()>) -> KafkaResult<()> {
-    loop {
-        match step() {
-            Err(KafkaError::Transaction(error)) if error.is_retriable() => {
-                tracing::warn!(%error, "still waiting for Kafka");
-                std::thread::sleep(TRANSACTION_GAP);
-            }
-            done => return done,
-        }
-    }
-}
-
-fn config_of(KafkaOptions { brokers, settings, .. }: &KafkaOptions) -> Result<ClientConfig> {
-    let mut config = ClientConfig::new();
-    config.extend(DEFAULTS.map(|(name, value)| (name.to_owned(), value.to_owned())));
-    for line in settings.as_deref().map(lines_of).transpose()?.unwrap_or_default() {
-        // The line may hold a password, so the error does not quote it.
-        let (name, value) =
-            line.split_once('=').context("write each of Kafka's settings as NAME=VALUE")?;
-        config.set(name.trim(), value.trim());
-    }
-    config.set("bootstrap.servers", brokers);
-    if let Err(KafkaError::ClientConfig(_, why, name, _)) = config.create_native_config() {
-        let lacks_tls = why.contains("OpenSSL") || why.contains("not supported in this build");
-        let advice = if lacks_tls { ". Build meridian with `--features kafka-tls`" } else { "" };
-        bail!("Kafka's setting `{name}` cannot be used: {why}{advice}");
-    }
-    Ok(config)
-}
-
-/// One partition keeps all events in one order. For more, the topic must be created beforehand.
-fn create_topics(
-    config: &ClientConfig,
-    known: &Metadata,
-    topic: &str,
-    cursors: &str,
-) -> Result<()> {
-    let new = |name| NewTopic::new(name, 1, TopicReplication::Fixed(-1));
-    // Only segments that are full are compacted, and all the others are read at each start.
-    let compacted = new(cursors).set("cleanup.policy", "compact").set("segment.bytes", "4194304");
-    let mut missing = vec![new(topic), compacted];
-    missing.retain(|it| known.topics().iter().all(|known| known.name() != it.name));
-    if missing.is_empty() {
-        return Ok(());
-    }
-    let admin: AdminClient<Log> = config.create_with_context(Log::default())?;
-    let creating =
-        admin.create_topics(&missing, &AdminOptions::new().operation_timeout(Some(STEP_TIME)));
-    for result in tokio::runtime::Handle::current().block_on(creating)? {
-        match result {
-            Ok(_) | Err((_, RDKafkaErrorCode::TopicAlreadyExists)) => {}
-            Err((_, why)) => return Err(why.into()),
-        }
-    }
-    Ok(())
-}
-
-/// The last committed cursor under each key.
-///
-/// A reader of committed records stops at the oldest open transaction. That may be another part's, and older
-/// than this sink's last cursor. So it first waits until all that has been written is decided.
-fn read_cursors(config: &ClientConfig, topic: &str, id: &str) -> Result<BTreeMap<String, String>> {
-    let consumer = |isolation| {
-        let mut config = config.clone();
-        config
-            .set("group.id", id)
-            .set("enable.auto.commit", "false")
-            .set("enable.partition.eof", "true");
-        config.set("isolation.level", isolation).create_with_context(Log::default())
-    };
-    let (all, committed, deadline) =
-        (consumer("read_uncommitted")?, consumer("read_committed")?, Instant::now() + CURSORS_TIME);
-    let wait_for_end = |reader: &BaseConsumer<Log>, least| loop {
-        match reader.fetch_watermarks(topic, 0, STEP_TIME) {
-            Ok((_, end)) if end >= least => return Ok(end),
-            _ if Instant::now() < deadline => std::thread::sleep(TRANSACTION_GAP),
-            Ok(_) => bail!("another producer's transaction is still open"),
-            Err(error) => bail!(error),
-        }
-    };
-    let written = wait_for_end(&all, 0)?;
-    wait_for_end(&committed, written)?;
-
-    let (mut from, mut cursors) = (TopicPartitionList::new(), BTreeMap::new());
-    from.add_partition_offset(topic, 0, Offset::Beginning)?;
-    committed.assign(&from)?;
-    let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
-    loop {
-        match committed.poll(STEP_TIME) {
-            // While another part keeps writing, the library never says that the end is reached.
-            Some(Ok(record)) if record.offset() >= written => return Ok(cursors),
-            Some(Ok(record)) => match (text(record.key().unwrap_or_default()), record.payload()) {
-                (key, Some(cursor)) => drop(cursors.insert(key, text(cursor))),
-                (key, None) => drop(cursors.remove(&key)),
-            },
-            Some(Err(KafkaError::PartitionEOF(_))) => return Ok(cursors),
-            _ if Instant::now() < deadline => {}
-            Some(Err(error)) => bail!(error),
-            None => bail!("the brokers do not answer"),
-        }
     }
 }
