@@ -21,7 +21,7 @@ use super::json::ShownId;
 use super::{Failed, Session, progress};
 use crate::common::Usage;
 use order::Order;
-use rows::Row;
+use rows::{Row, Source};
 
 const PROBLEMS_SHOWN: usize = 20;
 /// So many commits in a row take about ten seconds.
@@ -113,10 +113,11 @@ impl fmt::Display for Report {
 impl Import {
     pub async fn run(self) -> anyhow::Result<()> {
         let faulty = |why| Usage(format!("{}: {why:#}\nNothing was sent.", self.file.display()));
-        let mut rows = rows::read(&self.file);
+        let source = Source::read(&self.file).map_err(faulty)?;
+        let mut rows = source.rows();
         while crate::wallet_words::need_looking_up() {
             self.session.look_up_names().await?;
-            rows = rows::read(&self.file);
+            rows = source.rows();
         }
         let rows = rows.map_err(faulty)?;
         let repeats = rows::count_repeats(&rows).map_err(faulty)?;

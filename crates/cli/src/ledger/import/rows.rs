@@ -24,13 +24,23 @@ pub struct Row {
     pub transfer: Transfer,
 }
 
-pub fn read(path: &Path) -> Result<Vec<Row>> {
-    let text = std::fs::read_to_string(path).context("cannot read it as text in UTF-8")?;
-    let text = text.trim_start_matches('\u{feff}');
-    if path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv")) {
-        from_csv(text)
-    } else {
-        from_json_lines(text)
+/// The input, which is read only once, since a pipe gives it only once.
+pub struct Source {
+    text: String,
+    is_csv: bool,
+}
+
+impl Source {
+    pub fn read(path: &Path) -> Result<Self> {
+        Ok(Self {
+            text: std::fs::read_to_string(path).context("cannot read it as text in UTF-8")?,
+            is_csv: path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv")),
+        })
+    }
+
+    pub fn rows(&self) -> Result<Vec<Row>> {
+        let text = self.text.trim_start_matches('\u{feff}');
+        if self.is_csv { from_csv(text) } else { from_json_lines(text) }
     }
 }
 
