@@ -2,10 +2,14 @@
 
 import csv
 import json
+import subprocess
 import uuid
+from pathlib import Path
 
 import duckdb
 import pytest
+
+from conftest import Ledger, wait_until
 
 HUGE = 2**64 - 1
 ORDER = str(uuid.uuid4())
@@ -118,3 +122,43 @@ def test_json_lines_have_the_same_rows_and_then_an_end(ledger, day, tmp_path, wo
     assert sorted(map(str, rows)) == sorted(map(str, whole.pop(key))) and last == {"end": whole}
     (lines := tmp_path / "rows.jsonl").write_text(printed)
     assert query(f"""select count(*) from '{lines}' where "end" is null""") == [(len(rows),)]
+
+
+def test_text_that_first_comes_after_the_rows_that_duckdb_samples_is_read_as_sent(
+    ledger: Ledger, tmp_path: Path
+) -> None:
+    after, text = ledger.now(), 'invoice 7, "May"'
+    ledger.pay(12_000)
+    ledger.json("transfer", "--id", 8, "1:-1", "2:1", "--reference", text, "--key", "order:7")
+    rows = ledger.json("export", "--to", (legs := tmp_path / "legs.csv"), "--after", after)["rows"]
+    found = query(f"select distinct reference, keys from '{legs}' where id_number = 8")
+    assert rows > 20_480 and found == [(text, '["order:7"]')]
+
+
+def test_an_export_keeps_the_old_files_mode_and_link_and_leaves_nothing_if_it_is_killed(
+    ledger: Ledger, day: tuple[str | int, ...], tmp_path: Path
+) -> None:
+    (legs := tmp_path / "legs.csv").touch(0o600)
+    (link := tmp_path / "link.csv").symlink_to(legs)
+    for path in legs, link:
+        legs.write_text("old")
+        ledger.json("export", "--to", path, *day)
+        assert legs.stat().st_mode & 0o777 == 0o600 and "transfer" in legs.read_text()
+
+    # With `seen` ahead, it waits for the ledger while its draft is open.
+    seen = "--seen", ledger.now() + 5 * 10**9, "--timeout", "2m"
+    export = ledger.start("export", "--to", legs, *seen, stderr=subprocess.DEVNULL)
+    files = Path(f"/proc/{export.pid}/fd")
+    wait_until(
+        "it has a draft", lambda: any(it.resolve().parent == tmp_path for it in files.iterdir())
+    )
+    export.kill()
+    assert export.wait() < 0 and sorted(tmp_path.iterdir()) == [legs, link] and link.is_symlink()
+
+
+def test_rows_that_name_wallets_are_imported_from_a_pipe(ledger: Ledger) -> None:
+    ledger.json("open", "--name", "staff/ana")
+    row = json.dumps({"id": 9, "legs": [[1, -100], ["@staff/ana", 100]]})
+    piped = ledger.start("import", "/dev/stdin", "--timeout", "2m", stdin=subprocess.PIPE)
+    piped.communicate(row)
+    assert piped.returncode == 0 and ledger.json("balance", "@staff/ana")["balances"] == [100]

@@ -6,7 +6,7 @@ mod parquet;
 use std::collections::BTreeMap;
 
 use meridian_model::feed::{self, Event};
-use meridian_model::{Currency, Kind, Leg, Transfer, TransferId, Verdict};
+use meridian_model::{Currency, Identity, Kind, Leg, Memo, Position, TransferId, Verdict};
 use meridian_time::Timestamp;
 
 pub use self::csv::Csv;
@@ -21,9 +21,10 @@ pub trait Table: Send {
 pub struct Posted<'a> {
     timestamp: Timestamp,
     kind: &'static str,
-    transfer: &'a Transfer,
-    /// That of the owner, and so of every leg of a plain transfer.
-    currency: Currency,
+    identity: Identity,
+    original: Option<Identity>,
+    memo: Option<&'a Memo>,
+    pub legs: Vec<(Leg, Currency)>,
 }
 
 impl<'a> Posted<'a> {
@@ -37,27 +38,44 @@ impl<'a> Posted<'a> {
                 Kind::Hold { .. } | Kind::Replace { .. } | Kind::Void { .. } | Kind::Amend { .. },
             ) => return None,
         };
-        let posted = Self { timestamp: outcome.timestamp, kind, transfer, currency: *currency };
-        (outcome.verdict == Verdict::Confirmed).then_some(posted)
+        // The event's currency is that of the owner, and so of every leg of a plain transfer.
+        let steps = transfer.operation.as_ref().map_or(&[][..], |it| &it.plan.steps);
+        let currency = |place: usize| steps.get(place).map_or(*currency, |it| it.currency);
+        (outcome.verdict == Verdict::Confirmed).then(|| Self {
+            timestamp: outcome.timestamp,
+            kind,
+            identity: transfer.identity,
+            original: transfer.original(),
+            memo: Some(&transfer.memo),
+            legs: transfer
+                .legs
+                .iter()
+                .zip((0..).map(currency))
+                .map(|(&leg, it)| (leg, it))
+                .collect(),
+        })
+    }
+
+    /// Legs that wallets have, of an operation that a write-off has taken from the journal.
+    pub fn unrecorded(
+        Position { timestamp, identity }: Position,
+        legs: Vec<(Leg, Currency)>,
+    ) -> Self {
+        Self { timestamp, kind: "half_applied", identity, original: None, memo: None, legs }
+    }
+
+    fn reference(&self) -> &str {
+        self.memo.map_or("", Memo::reference)
     }
 
     /// Its keys as a list in JSON, and its metadata as an object, if it has any.
     fn labels(&self) -> [Option<String>; 2] {
-        let memo = &self.transfer.memo;
-        if !memo.has_labels() {
-            return [None, None];
-        }
+        let Some(memo) = self.memo.filter(|it| it.has_labels()) else { return [None, None] };
         let (keys, metadata) = (Vec::from_iter(memo.keys()), BTreeMap::from_iter(memo.metadata()));
         [
             (!keys.is_empty()).then(|| json_text(&keys)),
             (!metadata.is_empty()).then(|| json_text(&metadata)),
         ]
-    }
-
-    pub fn legs(&self) -> impl ExactSizeIterator<Item = (Leg, Currency)> {
-        let steps = self.transfer.operation.as_ref().map_or(&[][..], |it| &it.plan.steps);
-        let currency = move |place: usize| steps.get(place).map_or(self.currency, |it| it.currency);
-        self.transfer.legs.iter().enumerate().map(move |(place, &leg)| (leg, currency(place)))
     }
 }
 

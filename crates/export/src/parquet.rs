@@ -92,12 +92,11 @@ impl<W: Write + Send> Parquet<W> {
 
 impl<W: Write + Send> Table for Parquet<W> {
     fn add(&mut self, posted: &Posted) -> Result<()> {
-        let (rows, transfer, nanos) =
-            (&mut self.group, posted.transfer, posted.timestamp.as_nanos());
-        let (identity, original) = (transfer.identity, transfer.original());
-        let reference = Some(transfer.memo.reference()).filter(|it| !it.is_empty());
+        let (rows, nanos) = (&mut self.group, posted.timestamp.as_nanos());
+        let Posted { identity, original, .. } = *posted;
+        let reference = Some(posted.reference()).filter(|it| !it.is_empty());
         let [keys, metadata] = posted.labels();
-        for (leg, currency) in posted.legs() {
+        for &(leg, currency) in &posted.legs {
             // An unsigned column takes the same bits.
             rows.time.push(Some(nanos / 1_000));
             rows.ts.push(Some(nanos));

@@ -5,15 +5,17 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use atomic_write_file::AtomicWriteFile;
 use futures_util::future::try_join_all;
 use meridian_client::{Client, Error, Events, Role};
-use meridian_export::{Csv, Parquet, Posted, Table};
+use meridian_export::{Csv, Parquet, Table};
 use meridian_model::Invalid;
 use meridian_model::feed::{Event, Partition, Query};
 use meridian_time::Timestamp;
 use serde::Serialize;
 use tokio::sync::mpsc;
 
+use super::corrections::Corrections;
 use super::json::ts_and_time;
 use super::times::{self, Moment, date, read_at};
 use super::{Session, progress};
@@ -124,6 +126,8 @@ enum Format {
 #[derive(Serialize)]
 struct Exported {
     rows: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    half_applied: Option<usize>,
     #[serde(flatten)]
     period: Period,
 }
@@ -149,13 +153,15 @@ impl Export {
         };
         let (client, cluster) = self.session.connect(Role::Auditor)?;
         let period = self.session.explain(self.bounds.resolve(&client).await)?;
+        let corrections = self.session.explain(Corrections::find(&client, period).await)?;
+        let half_applied = Some(corrections.count).filter(|&it| it > 0);
 
         let (pages, waiting) = mpsc::channel(PAGES_WAITING);
         let table: Box<dyn Table> = match format {
             Format::Csv => Box::new(Csv::new(out)),
             Format::Parquet => Box::new(Parquet::new(out)?),
         };
-        let writing = tokio::task::spawn_blocking(move || write(table, waiting));
+        let writing = tokio::task::spawn_blocking(move || write(table, corrections, waiting));
         let read = async move {
             let mut history = History::of(period, &client, cluster.groups);
             while let Some(events) = history.next().await?
@@ -168,37 +174,41 @@ impl Export {
         self.session.explain(read).context("the export is incomplete")?;
         table.finish().with_context(cannot_write)?;
 
+        if let Some(count) = half_applied {
+            eprintln!(
+                "Half applied: {count}. The export has only the legs that were posted. \
+                 `meridian audit --transfers` names the others."
+            );
+        }
+        let exported = Exported { rows, half_applied, period };
         let text = |it: &Exported| format!("rows: {}, {}", it.rows, it.period);
         let Some(draft) = file else {
-            eprintln!("{}", text(&Exported { rows, period }));
+            eprintln!("{}", text(&exported));
             return Ok(());
         };
-        draft.as_file().sync_all().with_context(cannot_write)?;
-        draft.persist(&self.to).with_context(cannot_write)?;
-        self.session.output.print(&Exported { rows, period }, text)
+        draft.commit().with_context(cannot_write)?;
+        self.session.output.print(&exported, text)
     }
 }
 
-/// A hidden file beside it, which is deleted unless it is kept.
-fn draft_of(path: &Path) -> Result<tempfile::NamedTempFile> {
-    use std::os::unix::fs::PermissionsExt;
+/// It has no name until it is complete, and the mode and owner of the file that it will replace.
+fn draft_of(path: &Path) -> Result<AtomicWriteFile> {
     ensure!(!path.exists() || path.is_file(), "it is no plain file. For a pipe, give --to -");
-    let path = std::path::absolute(path)?;
-    let mut draft = tempfile::Builder::new();
-    // As any new file has them, before the umask.
-    draft.prefix(".meridian-export-").permissions(PermissionsExt::from_mode(0o666));
-    Ok(draft.tempfile_in(path.parent().context("it names no file")?)?)
+    Ok(AtomicWriteFile::open(if path.is_symlink() { path.canonicalize()? } else { path.into() })?)
 }
 
 fn write(
     mut table: Box<dyn Table>,
+    mut corrections: Corrections,
     mut waiting: mpsc::Receiver<Vec<Event>>,
 ) -> Result<(Box<dyn Table>, u64)> {
     let (bar, mut rows) = (progress("{spinner} {human_pos} rows in {elapsed}"), 0);
     while let Some(events) = waiting.blocking_recv() {
-        for posted in events.iter().filter_map(Posted::of) {
-            table.add(&posted)?;
-            rows += posted.legs().len() as u64;
+        for event in &events {
+            for posted in corrections.up_to(event) {
+                table.add(&posted)?;
+                rows += posted.legs.len() as u64;
+            }
         }
         bar.set_position(rows);
     }

@@ -4,6 +4,7 @@
 //! `refused` or `unknown`. Only the last may have had an effect.
 
 mod content;
+mod corrections;
 mod details;
 mod feed;
 pub mod finance;

@@ -112,7 +112,7 @@ impl Adder {
                 self.wallets.entry(named.wallet).and_modify(|it| it.1 = true);
             }
         }
-        for (leg, currency) in Posted::of(event).iter().flat_map(Posted::legs) {
+        for (leg, currency) in Posted::of(event).into_iter().flat_map(|it| it.legs) {
             let own = self.of(leg.wallet, currency);
             *(if leg.change < 0 { &mut own.debits } else { &mut own.credits }) +=
                 i128::from(leg.change).abs();

@@ -44,6 +44,20 @@ fn an_audit_names_each_half_applied_transfer_although_the_money_adds_up() {
     ];
     assert_eq!(named("audit --transfers --json"), due);
     assert_eq!(named(&format!("audit --transfers --json --after {}", credit.timestamp)), due[1..]);
+
+    let posted = [(alice, -1), (carol, 1), (alice, -9), (carol, 9)];
+    assert_eq!(
+        exported(&cluster),
+        posted.map(|(wallet, by)| format!("transfer,{wallet},EUR,{by}"))
+    );
+}
+
+/// The kind and the leg of each row.
+fn exported(cluster: &Cluster) -> Vec<String> {
+    let ran = cluster.run("export --to - --format csv --timeout 2m");
+    assert!(String::from_utf8_lossy(&ran.0.stderr).contains("Half applied"));
+    let cells = |row: &str| Vec::from_iter(row.split(','))[4..8].join(",");
+    String::from_utf8_lossy(&ran.0.stdout).lines().skip(1).map(cells).collect()
 }
 
 /// The nodes of wallet 1's group, and a wallet whose group keeps a majority without the first two of them.
@@ -89,6 +103,8 @@ fn a_resend_or_lookup_after_a_write_off_is_told_that_its_transfer_is_half_applie
     cluster.run(&format!("lookup --owner {PAYER} --id 2")).fails(1, "half applied");
     cluster.pay(3, &[(PAYER, -1), (bob, 1)]);
     assert_eq!(cluster.balances(&[PAYER, bob]), [99, 110]);
+    let posted = [("half_applied", bob, 9), ("transfer", PAYER, -1), ("transfer", bob, 1)];
+    assert_eq!(exported(&cluster), posted.map(|(kind, it, by)| format!("{kind},{it},EUR,{by}")));
 }
 
 #[test]
