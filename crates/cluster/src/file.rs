@@ -3,7 +3,7 @@
 
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use meridian_model::{CommitWait, GroupId, NodeId, Sharding, Topology};
@@ -508,14 +508,31 @@ pub(crate) fn read_sealed(path: &Path) -> Result<Option<String>> {
     }
 }
 
+/// A file that has been closed to others stays so, whatever `mode` allows them.
 pub(crate) fn write_atomically(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || {
         let mut draft = tempfile::NamedTempFile::new_in(folder_of(path))?;
         draft.write_all(text.as_bytes())?;
+        let narrower = std::fs::metadata(path).ok().filter(|it| mode & !it.mode() & 0o077 != 0);
+        let mode = narrower.as_ref().map_or(mode, |it| mode & (it.mode() | 0o700));
         draft.as_file().set_permissions(std::fs::Permissions::from_mode(mode))?;
+        if let Some(old) = narrower {
+            // Or what root writes could not be read by a node. Others may not give a file away.
+            let _ = fchown(&draft, Some(old.uid()), Some(old.gid()));
+        }
         draft.as_file().sync_all()?;
         draft.persist(path)?;
         std::fs::File::open(folder_of(path))?.sync_all()
     };
     write().map_err(Error::io("write", path))
+}
+
+#[test]
+fn a_file_that_is_written_again_becomes_no_more_readable_than_it_was() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (old, asked, due) in [(0o600, 0o644, 0o600), (0o666, 0o644, 0o644), (0o644, 0o600, 0o600)] {
+        std::fs::set_permissions(&file, std::fs::Permissions::from_mode(old)).unwrap();
+        write_atomically(file.path(), "", asked).unwrap();
+        assert_eq!(std::fs::metadata(&file).unwrap().mode() & 0o777, due);
+    }
 }

@@ -116,20 +116,31 @@ impl<T> fmt::Debug for Secret<T> {
 pub type Token = Secret<String>;
 
 impl Token {
-    /// Writes it to a private file beside `path`. The result puts that in the place of `path`.
+    /// Writes it to a private file that has no name yet. The result puts that in the place of `path`.
     pub fn draft_for<'a>(&self, path: &'a Path) -> Result<impl FnOnce() -> Result<()> + use<'a>> {
-        let folder = crate::file::folder_of(path);
-        let draft = tempfile::NamedTempFile::new_in(folder).and_then(|mut draft| {
+        use std::os::unix::fs::OpenOptionsExt as _;
+
+        use atomic_write_file::unix::OpenOptionsExt as _;
+        let mut options = atomic_write_file::OpenOptions::new();
+        options.mode(0o600).preserve_mode(false).preserve_owner(false);
+        let draft = options.open(path).and_then(|mut draft| {
             writeln!(draft, "{}", self.0)?;
-            draft.as_file().sync_all().map(|()| draft)
+            draft.sync_all().map(|()| draft)
         });
         let draft = draft.map_err(Error::io("write", path))?;
-        Ok(move || {
-            let persisted = draft.persist(path).map_err(std::io::Error::from);
-            let synced = persisted.and_then(|_| std::fs::File::open(folder)?.sync_all());
-            synced.map_err(Error::io("write", path))
-        })
+        Ok(move || draft.commit().map_err(Error::io("write", path)))
     }
+}
+
+#[test]
+fn a_tokens_draft_has_no_name_that_a_killed_command_could_leave_behind() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("token");
+    let persist = Secret(String::from("secret")).draft_for(&path).unwrap();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+    persist().unwrap();
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), "secret\n");
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&path.metadata().unwrap()) & 0o777, 0o600);
 }
 
 #[derive(Clone, Debug)]
