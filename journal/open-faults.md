@@ -27,7 +27,6 @@ This page has the rest. Most of it comes from reading the code or from one run, 
 ## Could mislead an operator
 - Among four nodes or more, one retransmission and then a brief stall of three links can [put a healthy node on probation](bugs/stalls-taken-for-a-pause.md), by reading.
 - The console says "All is well" with one of three references dead, since it does not ask them.
-- `backup status` ignores a series' `.end` until the next series is complete.
 - `status` blames the network and the clocks if hosts have restored different times. `audit --transfers` asks for a correcting transfer even for a late leg whose money is right.
 
 ## Tried again, and not seen

@@ -180,9 +180,10 @@ impl Reader {
         }
         // An audit can be stored some segments after its time.
         for link in later.iter().take(SEGMENTS_AT_ONCE) {
-            match self.audit_in(link.extent).await? {
-                Some(next) if next.at > at => return Ok([last, Some(next)]),
-                audit => last = audit.or(last),
+            match self.audit_in(link.extent).await {
+                Ok(Some(next)) if next.at > at => return Ok([last, Some(next)]),
+                Err(Error::Store(_)) if link.after >= self.series.last_needed_for(at) => {}
+                audit => last = audit?.or(last),
             }
         }
         Ok([last, None])
@@ -224,6 +225,7 @@ impl Reader {
         let mut cut = self.cut();
         match self.read_rest(next, &mut cut.late).await {
             Ok(()) | Err(Error::Gap { .. }) => {}
+            Err(Error::Store(_)) if self.sums.until >= self.series.last_needed_for(at) => {}
             Err(Error::Unsound(_)) if let Some(last) = last => {
                 return Err(Error::Mixed(last.at).into());
             }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
+use meridian_model::feed::BACKDATED_MAX;
 use meridian_time::{Span, Timestamp};
 
 use crate::segment::Header;
@@ -175,6 +176,15 @@ impl Series {
         self.notes.iter().any(|it| matches!(it, Note::Compared(_)))
     }
 
+    /// No segment after this time has a decline that is dated up to `at`. That is known only of a series that release
+    /// 0.5.0 or a later one began, since its cluster has kept to [`BACKDATED_MAX`] from then on.
+    pub(crate) fn last_needed_for(&self, at: Timestamp) -> Timestamp {
+        match self.notes.contains(&Note::Compared(Timestamp::ZERO)) {
+            true => self.id.began.max(at + BACKDATED_MAX),
+            false => Timestamp::MAX,
+        }
+    }
+
     pub(crate) fn unless_mixed_at(&self, at: Timestamp) -> Result<&Self> {
         self.given_up_at().filter(|&end| end < at).map_or(Ok(self), |end| Err(Error::Mixed(end)))
     }
@@ -200,7 +210,7 @@ impl Series {
     }
 
     /// The same, without the times that are refused because a writer gave it up.
-    pub(crate) fn last_restorable(&self) -> Option<Timestamp> {
+    pub fn last_restorable(&self) -> Option<Timestamp> {
         self.newest().map(|it| it.min(self.given_up_at().unwrap_or(it)))
     }
 

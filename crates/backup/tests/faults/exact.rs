@@ -527,11 +527,32 @@ async fn pruning_leaves_no_segment_of_a_second_writer_across_two_merged_ones() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "input/output error")]
-async fn known_bug_an_unreadable_later_segment_blocks_the_restore_of_earlier_times() {
+async fn an_unreadable_segment_blocks_only_the_times_whose_declines_it_may_have() {
     let world = World::new(25);
     let at = world.back_up().await.unwrap();
     world.follow(10_000).await;
+    let mut blocked = vec![];
+    for name in world.names() {
+        world.store.state().unreadable = Some(name);
+        blocked.push(world.restore(at).await.is_err());
+        if blocked.last() == Some(&false) {
+            world.assert_restores_the_cluster(at).await;
+        }
+    }
+    let needed = blocked.iter().take_while(|&&it| it).count();
+    assert!((2..5).contains(&needed) && blocked.len() > 6, "{blocked:?}");
+    assert!(!blocked[needed..].contains(&true), "{blocked:?}");
+}
+
+/// Such a series may have been copied from a cluster whose declines came any time late.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "input/output error")]
+async fn known_bug_an_unreadable_later_segment_blocks_earlier_times_of_a_series_from_before_0_5_0()
+{
+    let world = World::new(25);
+    let at = world.back_up().await.unwrap();
+    world.follow(10_000).await;
+    [".compared", ".compared.twin"].into_iter().for_each(|it| world.delete_all_that_end_with(it));
     world.store.state().unreadable = world.names().pop();
     world.assert_restores_the_cluster(at).await;
 }

@@ -308,15 +308,17 @@ async fn keep_up(repository: &Repository, age: Option<Duration>, has_stored: &Ce
 
 async fn status(from: FromArgs, max_age: Option<Duration>) -> Result<()> {
     let (repository, catalog) = from.open().await?;
-    let at = catalog.newest()?.1;
+    let (newest, end) = catalog.newest()?;
+    let at = newest.last_restorable().unwrap_or(end);
     let series = catalog.series.iter().map(|it| {
-        let (name, ts) = (it.id.to_string(), it.newest().map(Timestamp::as_nanos));
+        let (name, ts) = (it.id.to_string(), it.last_restorable().map(Timestamp::as_nanos));
         json!({ "name": name, "ts": ts, "segments": it.objects(), "bytes": it.bytes(), "compared": it.is_compared() })
     });
     let found = json!({ "ts": at.as_nanos(), "time": date(at).to_string(), "series": Vec::from_iter(series) });
     let unbroken = catalog.check_unbroken();
     let rows = catalog.series.iter().map(|it| {
-        let until = it.newest().map_or("not complete".into(), |at| format!("{} ({at})", date(at)));
+        let until =
+            it.last_restorable().map_or("not complete".into(), |at| format!("{} ({at})", date(at)));
         [it.id.to_string(), it.objects().to_string(), it.bytes().to_string(), until]
     });
     from.output.print(&found, |_| table(["series", "segments", "bytes", "until"], rows))?;

@@ -550,6 +550,8 @@ fn a_host_refuses_the_times_that_a_local_restore_refuses_unless_the_series_is_ty
     }
     File::create(place.path().join(series).join(format!("{early}.end"))).unwrap();
     assert_eq!(ts(meridian(&format!("{host} --series {series} --json"))), at);
+    File::create(place.path().join(series).join(format!("{early}.end.twin"))).unwrap();
+    assert_eq!(ts(meridian(&format!("backup status --from {from} --json"))), early);
 }
 
 #[test]
