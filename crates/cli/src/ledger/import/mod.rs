@@ -6,9 +6,11 @@
 mod csv_records;
 mod order;
 mod rows;
+mod window;
 
 use std::fmt;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use anyhow::ensure;
 use futures_util::stream::FuturesUnordered;
@@ -22,6 +24,7 @@ use super::{Failed, Session, progress};
 use crate::common::Usage;
 use order::Order;
 use rows::{Row, Source};
+use window::Window;
 
 const PROBLEMS_SHOWN: usize = 20;
 /// So many commits in a row take about ten seconds.
@@ -139,15 +142,20 @@ impl Import {
         bar.set_length(rows.len() as u64);
 
         let (mut under_way, mut is_stopping) = (FuturesUnordered::new(), false);
+        let mut window = Window::new();
         loop {
-            while !is_stopping && let Some(row) = order.take_ready() {
-                under_way
-                    .push(client.transfer(rows[row].transfer.clone()).map(move |it| (row, it)));
+            while !is_stopping
+                && window.has_room()
+                && let Some(row) = order.take_ready()
+            {
+                let (transfer, began) = (rows[row].transfer.clone(), Instant::now());
+                window.sent(transfer.legs.len());
+                under_way.push(client.transfer(transfer).map(move |it| (row, began, it)));
             }
-            let Some((row, result)) = under_way.next().await else { break };
+            let Some((row, began, result)) = under_way.next().await else { break };
             report.note(&rows[row], &result);
             bar.inc(1);
-            order.ended(row);
+            window.ended(rows[row].transfer.legs.len(), began.elapsed());
             match result {
                 Ok(_) => order.decided(row),
                 // The rows that follow it on its wallets may need it, and a decline could not be undone.

@@ -1,20 +1,15 @@
-//! Which rows may be sent: those whose earlier rows on the same wallets all have their outcomes, while there is room.
+//! Which rows may be sent: those whose earlier rows on the same wallets all have their outcomes.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 
 use meridian_model::{Few, Transfer};
 
-/// Nodes limit wide transfers by their legs, so many more would wait there until their deadlines.
-const LEGS_UNDER_WAY: usize = 12_288;
-
 pub struct Order {
     /// For each row, how many rows it waits for, and the next row on each of its wallets.
     waits: Vec<u32>,
     successors: Vec<Few<usize>>,
     ready: BinaryHeap<Reverse<usize>>,
-    legs: Vec<usize>,
-    legs_under_way: usize,
 }
 
 impl Order {
@@ -31,16 +26,9 @@ impl Order {
     }
 
     pub fn none<'a>(transfers: impl Iterator<Item = &'a Transfer>) -> Self {
-        let legs = Vec::from_iter(transfers.map(|it| it.legs.len()));
-        let rows = legs.len();
+        let rows = transfers.count();
         let ready = (0..rows).map(Reverse).collect();
-        Self {
-            waits: vec![0; rows],
-            successors: vec![Few::default(); rows],
-            ready,
-            legs,
-            legs_under_way: 0,
-        }
+        Self { waits: vec![0; rows], successors: vec![Few::default(); rows], ready }
     }
 
     /// The most rows that must go one after another.
@@ -55,17 +43,7 @@ impl Order {
     }
 
     pub fn take_ready(&mut self) -> Option<usize> {
-        if self.legs_under_way >= LEGS_UNDER_WAY {
-            return None;
-        }
-        let Reverse(row) = self.ready.pop()?;
-        self.legs_under_way += self.legs[row];
-        Some(row)
-    }
-
-    /// With or without an outcome.
-    pub fn ended(&mut self, row: usize) {
-        self.legs_under_way -= self.legs[row];
+        self.ready.pop().map(|Reverse(row)| row)
     }
 
     /// Until this is called for a row, all that follow it on its wallets are held back.
@@ -89,14 +67,4 @@ fn a_chain_goes_through_every_shared_wallet() {
     let rows = [(1, 2), (5, 6), (2, 3), (7, 8), (3, 5)].map(transfer);
     assert_eq!(Order::by_wallet(rows.iter()).longest_chain(), 3);
     assert_eq!(Order::none(rows.iter()).longest_chain(), 1);
-}
-
-#[test]
-fn few_wide_rows_are_under_way_at_once() {
-    let leg = |wallet| meridian_model::Leg { wallet, change: if wallet == 0 { -999 } else { 1 } };
-    let wide = Transfer::new(1, None, (0..1_000).map(leg).collect(), None, "".into()).unwrap();
-    let mut order = Order::none(std::iter::repeat_n(&wide, 100));
-    assert_eq!(std::iter::from_fn(|| order.take_ready()).count(), 13);
-    order.ended(0);
-    assert_eq!([order.take_ready(), order.take_ready()], [Some(13), None]);
 }
