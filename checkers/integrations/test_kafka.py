@@ -368,6 +368,20 @@ def test_a_wallet_stays_in_the_partition_that_the_library_gives_it_when_more_are
     assert all(places[it.key()] == it.partition() for it in broker.records(topic, "read_committed"))
 
 
+def test_a_wallets_record_of_an_exchange_has_its_own_currency(
+    ledger: Ledger, broker: Broker
+) -> None:
+    ledger.json("open", "60-61", "--currency", "USD", "--balance", 9)
+    after = ledger.now()
+    ledger.json("transfer", "--id", 1, "1:-5", "2:5", "60:-6:USD", "61:6:USD")
+    ledger.run(
+        "feed", "--to", broker.url("fx"), "--by", "wallet", "--after", after, "--until", "now"
+    )
+    broker.wait_for("fx", 4)
+    found = {wallet: it["currency"] for wallet, [it] in broker.read("fx")[0].items()}
+    assert found == {1: "EUR", 2: "EUR", 60: "USD", 61: "USD"}
+
+
 def test_its_topics_are_created_on_more_than_one_broker(
     ledger: Ledger, broker: Broker, tmp_path: Path
 ) -> None:

@@ -202,3 +202,24 @@ def test_after_a_restore_it_names_the_exact_place_to_go_on_from(
     finally:
         restored.run("down", "--dir", restored.folder)
     assert [it["id"] for it in taken(receiver)] == [it["id"] for it in events[done:]]
+
+
+def test_a_sink_is_split_only_where_no_event_can_come_again_under_another_cursor(
+    ledger: Ledger, receiver: ThreadingHTTPServer
+) -> None:
+    after = ledger.now()
+    ledger.run(*receiver.sink, "--after", after, "--until", "now")
+    before = receiver.cursor.read_text()
+    ledger.pay(50)
+    ledger.run(*receiver.sink, "--until", "now")
+    # As if it had been killed before it saved.
+    receiver.cursor.write_text(before)
+    assert "--part 0/1" in ledger.run(*receiver.sink, "--part", "0/2", "--until", "now", code=1)
+
+    ledger.run(*receiver.sink, "--until", (split := ledger.now()))
+    ledger.pay(50)
+    for part in "0/2", "1/2":
+        receiver.cursor.unlink()
+        ledger.run(*receiver.sink, "--part", part, "--after", split, "--until", "now")
+    due = ledger.events("--after", after, "--until", "now")
+    assert sorted(it["id"] for it in taken(receiver)) == sorted(it["id"] for it in due)

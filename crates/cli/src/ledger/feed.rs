@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::content::{ALL_WALLETS, Content};
 use super::json::{as_text, ts_and_time};
 use super::names::Named;
-use super::sink::{Delivery, Target, rejected_place};
+use super::sink::{Delivery, Target, check_part, rejected_place};
 use super::times::{self, Moment, Start, date};
 use super::{Failed, Session, explain};
 
@@ -127,6 +127,7 @@ impl Feed {
         };
         let saved = (client.feed_after(cursor, self.part))
             .map_err(|error| rejected_place(error, cursor, client, restored))?;
+        check_part(cursor, self.part)?;
         eprintln!("going on from its saved place, at {}", date(saved.after.timestamp));
         let query = Query { until: asked.until, ..saved };
         if query.is_finished() {
@@ -198,8 +199,29 @@ impl std::fmt::Display for LineCursor {
 impl<'a> Line<'a> {
     /// Its lists have only the entries of the wallets that are `shown`.
     pub fn new(event: &'a Event, cursor: Cursor, shown: &RangeInclusive<WalletId>) -> Self {
-        let (details, ts) = (Details::of(event, shown), event.position.timestamp);
-        Self { details, ts, cursor: LineCursor(cursor, None), piece: None }
+        Self::with(Details::of(event, shown, None), event, cursor)
+    }
+
+    /// With only that wallet's entries, and its currency in place of the owner's.
+    pub fn for_wallet(event: &'a Event, cursor: Cursor, wallet: WalletId) -> Self {
+        let shown = wallet..=wallet;
+        let own = match &event.kind {
+            Kind::Decided { transfer, .. } => {
+                (transfer.operation.iter().flat_map(|it| &it.plan.steps))
+                    .find(|step| step.wallet == wallet)
+            }
+            _ => None,
+        };
+        Self::with(Details::of(event, &shown, own.map(|step| step.currency)), event, cursor)
+    }
+
+    fn with(details: Details<'a>, event: &Event, cursor: Cursor) -> Self {
+        Self {
+            details,
+            ts: event.position.timestamp,
+            cursor: LineCursor(cursor, None),
+            piece: None,
+        }
     }
 
     pub fn into_piece(self, number: usize, count: usize) -> Self {
@@ -239,10 +261,10 @@ enum Details<'a> {
 }
 
 impl<'a> Details<'a> {
-    fn of(event: &'a Event, shown: &RangeInclusive<WalletId>) -> Self {
+    fn of(event: &'a Event, shown: &RangeInclusive<WalletId>, own: Option<Currency>) -> Self {
         match &event.kind {
             Kind::Decided { transfer, outcome, currency } => {
-                let content = Content::of(transfer, shown).in_currency(*currency);
+                let content = Content::of(transfer, shown).in_currency(own.unwrap_or(*currency));
                 match (outcome.verdict, EventKind::of(event)) {
                     (Verdict::Declined { wallet }, _) => {
                         let reason = outcome.reason.map_or("", Reason::name);

@@ -199,7 +199,7 @@ impl Delivery {
         if self.by == Some(By::Wallet) {
             let wallets = wallets_of(event);
             for (&it, rest) in wallets.iter().zip((0..wallets.len()).rev()) {
-                records.push(record(it, Line::new(event, cursor, &(it..=it)), rest)?);
+                records.push(record(it, Line::for_wallet(event, cursor, it), rest)?);
             }
             return Ok(());
         }
@@ -239,6 +239,20 @@ fn pieces_of(mut wallets: Vec<WalletId>) -> Vec<RangeInclusive<WalletId>> {
     let cuts = || wallets.iter().copied().step_by(PIECE_WALLETS).skip(1);
     let ends = cuts().map(|it| it - 1).chain([WalletId::MAX]);
     [0].into_iter().chain(cuts()).zip(ends).map(|(start, end)| start..=end).collect()
+}
+
+/// A webhook may have been sent events beyond its place, and a cursor names its part. So a smaller part would repeat
+/// those under cursors that the receiver has not seen.
+pub fn check_part(saved: Cursor, part: Partition) -> Result<()> {
+    let Some((whole, _)) = saved.origin().filter(|it| it.0 != part && it.0.contains(part)) else {
+        return Ok(());
+    };
+    Err(anyhow!(
+        "the saved place is that of --part {}/{}, so events could come again under other cursors\n\
+         Run that sink up to a time with --until, and start each part with that time as --after and a new --cursor-file.",
+        whole.index(),
+        whole.count()
+    ))
 }
 
 /// Why the saved place is of no use here, and where to go on. `restored` is the time of the cluster's backup.
