@@ -38,6 +38,7 @@ Three nodes of 1 GiB, with one lane each, in the dev profile:
 | A start on 367,000 payouts of 64 legs that 0.5.0 had taken, at 1,300 MiB | | 413 MiB at most. |
 | A start on 103,000 such holds that 0.5.0 had taken | | 719 MiB at most. |
 
+With every share filled in turn (7 million wallets, holds, terms, keys and payouts, on four lanes, beside reads and a node that caught up), nodes reached 800 MiB, and 592 after a restart.
 With no limit, payouts of 1,000 legs took a node of four lanes to 488 MiB by its eighth checkpoint. 0.5.0 passed 4 GiB before its first.
 
 ## What is left
@@ -45,3 +46,4 @@ With no limit, payouts of 1,000 legs took a node of four lanes to 488 MiB by its
 - **Callers have limits but no share.** Three roles' floods and 16,384 connections can take 2.5 GiB, which a node that is full of wallets lacks. A share of that size would halve the documented wallets of a small node.
 - **Open Prepares are bounded by their bytes in the log,** at 32 MiB a group. If that many were all of narrow postings and committed together, they would pass the share of history until the next checkpoint.
 - **The archive's caches,** of 192 MiB, are not in the budget.
+- **A copied book is loaded beside the one that it replaces.** Up to three groups' wallets are then in memory twice, which matters only if a node has very few groups.

@@ -111,3 +111,13 @@ fn nothing_that_was_read_before_a_new_process_served_is_sent_after_that_is_told(
     assert_eq!(without_watermarks(&rest), [event(5, 5).position, event(60, 60).position]);
     assert_eq!(feed.new_sources(), 1);
 }
+
+/// That event's place, and so its cursor, is also the watermark's.
+#[test]
+#[should_panic(expected = "the feed ends with no watermark")]
+fn known_bug_a_feed_that_resumes_from_the_highest_owner_and_id_lacks_its_last_watermark() {
+    let last = Event { position: Position::end_of(END), ..event(u64::MAX, END.as_nanos()) };
+    let (query, groups) = (Query::after_time(Timestamp::ZERO), [GroupEvents::default()]);
+    let rest = read(query.resumed(&last), &groups).unwrap();
+    assert!(rest.iter().any(|it| it.kind == Kind::Complete), "the feed ends with no watermark");
+}
