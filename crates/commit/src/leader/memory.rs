@@ -62,7 +62,6 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn check_memory_for_wallets(&self, new: usize) -> Result<(), Invalid> {
         let (share, mut after) = (self.present_share(), self.footprint());
         after.wallets += new as u64;
-        after.openings += 1;
         // Slots have 32 bits.
         share.check(after.allows_wallets(share.wallets.min(u64::from(u32::MAX / 2))))
     }
