@@ -321,6 +321,18 @@ def test_a_sink_whose_place_is_lost_stops_and_names_the_cursor_to_go_on_from(
     check(ledger, broker, loss, "--after", after, "--until", until)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a new sink")
+def test_known_bug_a_sink_of_which_kafka_has_no_trace_left_skips_events(
+    ledger: Ledger, broker: Broker
+) -> None:
+    sink = "feed", "--to", broker.url("gone"), "--after", "now", "--until", "now"
+    ledger.run(*sink)
+    broker.admin.delete_topics(["gone.cursors"])["gone.cursors"].result(PATIENCE)
+    wait_until("it is gone", lambda: not broker.partitions("gone.cursors"))
+    ledger.pay(10)
+    assert ledger.start(*sink).wait(PATIENCE) == 1 or len(broker.read("gone")[1]) == 10
+
+
 def test_a_new_topic_that_would_delete_its_cursors_is_refused(
     ledger: Ledger, broker: Broker
 ) -> None:

@@ -154,3 +154,16 @@ fn no_cell_of_a_reference_begins_a_formula_or_is_rounded_and_other_text_is_uncha
         assert_eq!(str::from_utf8(&out), Ok(written));
     }
 }
+
+#[test]
+#[should_panic(expected = "it is a plain number")]
+fn known_bug_a_spreadsheet_rounds_an_amount_of_over_15_digits() {
+    use meridian_model::{Identity, Leg, Position};
+    let position = Position { timestamp: Timestamp::ZERO, identity: Identity { owner: 1, id: 1 } };
+    let leg = (Leg { wallet: 1, change: 1_000_000_000_000_001 }, "EUR".parse().unwrap());
+    let mut out = Vec::new();
+    let mut table = Box::new(Csv::new(&mut out));
+    table.add(&Posted::unrecorded(position, vec![leg])).unwrap();
+    table.finish().unwrap();
+    assert!(!str::from_utf8(&out).unwrap().split(',').any(is_long_number), "it is a plain number");
+}
