@@ -38,3 +38,14 @@ My wrong guesses:
 ## Sizes
 
 Halving after a failure is too slow: each try costs the whole timeout of 60 s. At 200 kB/s, 110,050 records of about 900 bytes need three minutes at best. Beginning small and doubling needed no failed try there.
+
+## Measured
+
+Three nodes, the broker and the sink shared three cores of a busy host. The new sink was in the tests' profile and 0.5.0 was a release build, so the difference is an upper bound.
+
+| | 0.5.0 | now |
+|---|--:|--:|
+| A backlog of 300,000 events, the start included, three times in turn | 2.46, 2.30, 2.13 s | 2.74, 2.44, 2.37 s |
+| Catching up after 80 s in which a relay swallowed every request | not run | 1.4 s |
+
+A connection that dies silently still holds up its transaction until that times out, which is 60 s by default.

@@ -142,7 +142,9 @@ def test_a_second_process_stops_the_first(ledger, broker):
         first = ledger.start(*sink, stderr=subprocess.PIPE)
         broker.wait_for_sinks(twice=1)
         second = ledger.start(*sink)
-        assert "newer process" in first.communicate(timeout=PATIENCE)[1]
+        assert "has taken over" in first.communicate(timeout=PATIENCE)[1]
+        broker.wait_for_sinks(twice=1)
+        assert second.poll() is None
     second.kill()
     ledger.run(*sink, "--until", (until := ledger.now()))
     assert broker.read("twice")[1] == ledger.events("--after", after, "--until", until)

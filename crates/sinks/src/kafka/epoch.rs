@@ -153,6 +153,10 @@ impl Transaction {
         let Self { epoch, deadline, .. } = self;
         (epoch.finish(deadline, || epoch.producer.commit_transaction(STEP_TIME)))
             .context("a commit has failed")?;
+        // The count of requests is proof only once nothing is left to hear.
+        while epoch.producer.in_flight_count() > 0 {
+            epoch.poll_all();
+        }
         let heard = std::mem::take(&mut *epoch.producer.context().heard.lock());
         if heard.commit_requests != 1 {
             tracing::warn!("a commit was asked for again, so the sink takes a new producer");
