@@ -4,7 +4,7 @@
  *
  * Each step is for 1, and has a second group, which can abort it or lift it to any timestamp. Two are ordinary:
  * credits with CAP, and otherwise debits. The other two are chosen at the start. Time may pass between any two stamps.
- * Left out: funds (holds.pml), and who goes first when a step is undecided.
+ * Left out: funds (holds.pml), and who goes first when a step is undecided (precedence.pml).
  */
 
 #define TIMES 6
@@ -26,6 +26,12 @@ byte at[4], floor, first, second, expiry, o;
 #define is_claim(o) (is_open(o) && (counts(o) || kind[o] == hold))
 #define is_ordinary_claim(o) (is_open(o) && is_ordinary(o))
 #define bound (kind[3] == change && is_applied(3) -> second : first)
+/* Beside an undecided change, a step is judged by both bounds. */
+#ifdef IGNORES_A_CHANGE
+#define other_bound bound
+#else
+#define other_bound (kind[3] == change && is_open(3) -> second : bound)
+#endif
 
 #ifdef CAP
 #define is_posted(o) (is_applied(o) && counts(o))
@@ -52,14 +58,14 @@ byte at[4], floor, first, second, expiry, o;
 #endif
 
 #ifdef IGNORES_CLAIMS
-#define fits (used + 1 <= bound)
+#define fits (used + 1 <= bound && used + 1 <= other_bound)
 #else
-#define fits (used + all(is_claim) + 1 <= bound)
+#define fits (used + all(is_claim) + 1 <= bound && used + all(is_claim) + 1 <= other_bound)
 #endif
 #ifdef DECLINES_FOR_CLAIMS
 #define is_over (!fits)
 #else
-#define is_over (least + 1 > bound)
+#define is_over (least + 1 > bound && least + 1 > other_bound)
 #endif
 #ifdef PASSES_AT_ONCE
 #define may_pass true
@@ -67,10 +73,16 @@ byte at[4], floor, first, second, expiry, o;
 #define may_pass (all(is_ordinary_claim) == 0)
 #endif
 
-#define is_changing (kind[3] == change && is_open(3))
-#define may_claim(o) (!is_changing && (is_ordinary(o) && fits || kind[o] == opposite \
-    || kind[o] == privileged && (fits || may_pass) || kind[o] == change && (second >= first || may_pass) \
-    || kind[o] == capture && is_applied(2) && floor < expiry))
+/* A lower bound need not wait for claims that are within it. */
+#ifdef CHANGE_IGNORES_CLAIMS
+#define are_within_second (used <= second)
+#else
+#define are_within_second (used + all(is_claim) <= second)
+#endif
+#define may_claim(o) (is_ordinary(o) && fits || kind[o] == opposite \
+    || kind[o] == privileged && (fits || may_pass) \
+    || kind[o] == change && (second >= first || may_pass || are_within_second) \
+    || kind[o] == capture && is_applied(2) && floor < expiry)
 
 /* Replayed at the timestamp of o. A tie counts against its outcome. */
 #define is_before(p, o, ties) (p != o && is_committed(p) && at[p] < at[o] + ties)
@@ -106,7 +118,7 @@ active proctype wallet() {
         if
         :: floor < TIMES -> floor++
         :: stage[o] == idle && floor < TIMES && may_claim(o) -> floor++; at[o] = floor; stage[o] = claimed
-        :: stage[o] == idle && floor < TIMES && !is_changing && is_ordinary(o) && is_over ->
+        :: stage[o] == idle && floor < TIMES && is_ordinary(o) && is_over ->
             floor++; at[o] = floor; stage[o] = declined
         :: stage[o] == claimed ->
             do :: kind[o] != change && at[o] < (kind[o] == capture -> expiry : TIMES) -> at[o]++ :: break od;

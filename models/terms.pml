@@ -2,7 +2,7 @@
  * A change of terms beside undecided legs that it does not affect, as in commit/src/leader/escrow/operations.rs.
  *
  * A wallet has 1 and a limit of 1. Two debits and a credit of 1 have a second group, which can lift them to any
- * timestamp. One change sets any limit, or freezes debits or credits. Left out: holds (holds.pml) and riders.
+ * timestamp. One change sets any limit, or freezes debits or credits, and may be aborted. Left out: holds (holds.pml) and riders.
  */
 
 #define TIMES 5
@@ -33,8 +33,14 @@ byte at[4], floor, limit, o;
 #endif
 
 #define may_change (are_covered && !is_stopped(0) && !is_stopped(1) && !is_stopped(CREDIT))
-#define may_post(o) (!is_open(CHANGE) && !(is_applied(CHANGE) && frozen == side(o)) \
-    && (o == CREDIT || lowest + (is_applied(CHANGE) -> limit : 1) >= 1))
+#define old_allows(o) (o == CREDIT || lowest >= 0)
+#define new_allows(o) (frozen != side(o) && (o == CREDIT || lowest + limit >= 1))
+/* Beside an undecided change, a leg must be allowed by both terms. */
+#ifdef LEG_IGNORES_THE_CHANGE
+#define may_post(o) (is_applied(CHANGE) -> new_allows(o) : old_allows(o))
+#else
+#define may_post(o) ((is_applied(CHANGE) || old_allows(o)) && (stage[CHANGE] == idle || new_allows(o)))
+#endif
 
 /* A tie counts against the leg. */
 #define is_right(o) (!is_committed(o) || !(is_by(CHANGE, at[o]) && frozen == side(o)) && (o == CREDIT \
@@ -57,6 +63,7 @@ active proctype wallet() {
         :: stage[o] == claimed ->
             do :: o != CHANGE && at[o] < TIMES -> at[o]++ :: break od;
             stage[o] = confirmed
+        :: stage[o] == claimed && o == CHANGE -> stage[o] = idle; at[o] = 0
         :: stage[o] == confirmed -> floor = (at[o] > floor -> at[o] : floor); stage[o] = applied
         :: else
         fi;
