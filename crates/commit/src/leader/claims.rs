@@ -172,11 +172,13 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn horizon(&self) -> Horizon {
         let starving = self.lane.turn.profile.starving;
         let round = Span::from_nanos(starving.as_nanos() / 3);
-        let overdue = self.lane.order.clock.map_or(Timestamp::MAX, |own| own.latest - round);
+        let (overdue, floor) =
+            (self.lane.order.clock.map(|own| own.latest - round), self.leadership.floor);
         Horizon {
-            lately: self.leadership.floor - starving * 2,
-            overdue: overdue.max(self.leadership.escrow.rung),
-            floor: self.leadership.floor,
+            // An idle group's floor may still be that of a claim that has long been stuck.
+            lately: overdue.map_or(floor, |it| it.max(floor)) - starving * 2,
+            overdue: overdue.unwrap_or(Timestamp::MAX).max(self.leadership.escrow.rung),
+            floor,
         }
     }
 
@@ -184,7 +186,7 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn claim(
         &mut self,
-        postings: &[Posting],
+        ClaimRequest { postings, plan, .. }: ClaimRequest,
         by: &mut Claimant,
         ruling: EscrowVerdict,
     ) -> Place {
@@ -195,7 +197,7 @@ impl<B: Book> Leader<'_, B> {
             by.depth = by.depth.max(depth);
             self.leadership.attach(&Record::Ride { rider: by.prepare, credits });
         }
-        self.leadership.escrow.claim(postings, *by)
+        self.leadership.escrow.claim(&self.ledger.book, (postings, plan), *by)
     }
 
     pub(super) fn inherited_age(&mut self, postings: &[Posting], since: Timestamp) -> Timestamp {
@@ -213,11 +215,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn park(&mut self, claim_request: ClaimRequest, waiter: Waiter) {
-        self.leadership.escrow.park(
-            claim_request,
-            waiter,
-            self.lane.turn.now,
-            self.leadership.floor,
-        );
+        let horizon = self.horizon();
+        self.leadership.escrow.park(claim_request, waiter, self.lane.turn.now, horizon);
     }
 }

@@ -326,8 +326,9 @@ impl<B: Book> Leader<'_, B> {
                 is_funded: false,
                 depth: 0,
             };
-            self.leadership.escrow.claim(&body.claims(&self.ledger.book), claimant);
             let (identity, original, plan) = (body.identity(), body.original(), body.plan());
+            let book = &self.ledger.book;
+            self.leadership.escrow.claim(book, (&body.claims(book), plan.as_ref()), claimant);
             let by = if attempt.owner == self.group() {
                 self.inherit_attempt(prepare);
                 Draw::Own(identity)
@@ -488,7 +489,9 @@ impl<B: Book> Leader<'_, B> {
                 self.serve_queue(slot);
             } else if let Some(original) = self.leadership.turns.next_due() {
                 self.serve_turns(original);
-            } else if !self.review_deferred_declines() {
+            } else if !self.leadership.escrow.follow_turn_notes()
+                && !self.review_deferred_declines()
+            {
                 break;
             }
         }
@@ -537,6 +540,8 @@ impl<B: Book> Leader<'_, B> {
             self.ask_stopped_owners();
             self.sweep_wallet_checks();
             self.expire_parked();
+            let horizon = self.horizon();
+            self.leadership.escrow.review_precedence(horizon);
             self.leadership.sweep_planning(self.lane.turn.now);
             self.leadership.sweep_reservations(self.lane.turn.now);
             self.age_slices();

@@ -34,5 +34,6 @@ mod several_write_offs;
 mod shop;
 mod stopped_payer;
 mod story;
+mod stuck_claims;
 mod unnoted_draws;
 mod write_offs;

@@ -70,7 +70,7 @@ impl<B: Book> Leader<'_, B> {
             is_funded,
             depth: 0,
         };
-        let place = self.claim(underway.postings, &mut claimant, ruling);
+        let place = self.claim(underway.claim_request(), &mut claimant, ruling);
         let attempt = Attempt::new(prepare, key, stamp, participants, now);
         let attempt = self.leadership.coordinator.attempts.insert(serial, attempt);
         (attempt.depth, attempt.place) = (claimant.depth, place);

@@ -305,12 +305,7 @@ impl<B: Book> Leader<'_, B> {
                 self.lane.turn.counters.debits_parked += 1;
                 self.park(underway.claim_request(), Waiter::Own(identity));
             }
-            EscrowVerdict::NearCap(slot) => {
-                let horizon = self.horizon();
-                self.leadership.escrow.keep_turn(slot, underway.claim_request().age, horizon);
-                return self.back_off(underway);
-            }
-            EscrowVerdict::MayOverflow(_) | EscrowVerdict::Yield => {
+            EscrowVerdict::MayOverflow(_) | EscrowVerdict::Yield | EscrowVerdict::Stuck => {
                 self.lane.turn.counters.credits_yielded += 1;
                 return self.back_off(underway);
             }
@@ -481,6 +476,9 @@ impl<B: Book> Leader<'_, B> {
                 underway.since,
                 self.lane.turn.now,
             );
+        }
+        if matches!(answer, Answer::Outcome(_) | Answer::Invalid(_)) {
+            self.leadership.escrow.end_turns(&underway.postings, || underway.claim_request().age);
         }
         if let Answer::Invalid(why) = answer {
             for place in (0..underway.joiners.len()).rev() {

@@ -1,6 +1,5 @@
 //! One wallet's claims and waiters, unless it has only plain claims.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::prefetch_beyond;
@@ -8,9 +7,9 @@ use meridian_money::ActionKind;
 use meridian_protocol::ports::Slot;
 use meridian_time::Timestamp;
 
-use super::limits::KeptTurn;
 use super::lows::LowBalances;
 use super::operations::OperationClaims;
+use super::precedence::Precedence;
 use super::queue::Queue;
 use super::{Age, Claimant, Draw, Place};
 use crate::ledger::PrepareNumber;
@@ -116,8 +115,8 @@ pub struct ContendedWallet {
     pub drain: Option<Drain>,
     /// Kept from when a debit has to wait, until they have gone unused for long.
     pub lows: Option<Box<LowBalances>>,
-    /// Of a credit that has starved near the wallet's cap.
-    pub kept: Cell<Option<KeptTurn>>,
+    /// Kept while a step has a turn or a claim is old, and a little longer.
+    pub precedence: Option<Box<Precedence>>,
 }
 
 impl ContendedWallet {
@@ -158,9 +157,6 @@ impl ContendedWallet {
         claim.depth = claim.depth.max(self.deepest_decided);
         self.deepest = self.deepest.max(claim.depth);
         self.count(claim, 1);
-        if claim.kind != ActionKind::Post {
-            self.operations.count(claim.kind, claim.change, 1);
-        }
         prefetch_beyond(self.claims.push_back_mut(claim), 8 * size_of::<Claim>());
         self.live_claims += 1;
         self.passed.wrapping_add(self.claims.len() as u32 - 1)
@@ -177,14 +173,16 @@ impl ContendedWallet {
         self.claims[at] = Claim { is_open: false, spare: 0, ..claim }.sealed();
         self.deepest_decided = self.deepest_decided.max(claim.depth);
         let change = claim.change;
+        if let Some(precedence) = &mut self.precedence {
+            precedence.release(claim, self.operations.sums_of(claim), committed.is_some());
+        }
         if claim.kind != ActionKind::Post {
-            self.operations.count(claim.kind, change, -1);
+            self.operations.remove(claim);
             // A low is judged by the present limit and holds, so none may be from before they changed.
             self.lows.take_if(|_| committed.is_some() && claim.kind != ActionKind::Expect);
         }
         self.count(claim, -1);
         self.live_claims -= 1;
-        self.kept.get_mut().take_if(|it| committed.is_some() && it.is_of(claim.age));
         if let (Some(lows), Some(timestamp)) = (&mut self.lows, committed) {
             lows.posted(timestamp, change);
             self.lows.take_if(|lows| lows.is_full());
@@ -203,7 +201,10 @@ impl ContendedWallet {
         let at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
         let (claim, kind) = (self.claims[at], ActionKind::Post);
         self.claims[at] = Claim { is_forgone: true, change: 0, spare: 0, kind, ..claim }.sealed();
-        self.operations.count(claim.kind, claim.change, -1);
+        if let Some(precedence) = &mut self.precedence {
+            precedence.forgo(stamp, self.operations.sums_of(claim));
+        }
+        self.operations.remove(claim);
         self.count(claim, -1);
     }
 
@@ -255,7 +256,7 @@ impl ContendedWallet {
         self.live_claims == 0
             && self.queue.is_empty()
             && self.lows.is_none()
-            && self.kept.get().is_none()
+            && self.precedence.is_none()
     }
 
     #[inline]
@@ -273,7 +274,9 @@ impl ContendedWallet {
     /// Whether a claim or a waiter may keep even a plain posting out.
     #[inline]
     pub fn is_restricted(&self) -> bool {
-        self.operations.amendments > 0 || self.queue.has_overrides() || self.kept.get().is_some()
+        self.operations.amendments > 0
+            || self.queue.has_overrides()
+            || self.precedence.as_ref().is_some_and(|it| it.has_turns())
     }
 
     /// Whether waiters go strictly by age.

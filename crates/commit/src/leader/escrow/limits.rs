@@ -1,156 +1,117 @@
-//! What escrow does about a wallet's cap, and its limit on debits. `models/limits.pml` has the argument.
+//! The ruling on a step by its wallet's cap and its limit on debits. `models/limits.pml` has the argument.
 //!
 //! A debit that depends on undecided claims waits, as it would for funds. A credit must not, since debits may be
-//! riding on its attempt's other credits. It gives way and comes back. If it starves, the wallet *keeps its turn*:
-//! younger steps give way until it has committed, so its claims run out. **So the oldest is decided in the end.**
+//! riding on its attempt's other credits. It gives way and comes back.
 
-use meridian_model::{Reason, WalletId, WalletLimits, WalletState};
+use meridian_model::{DebitLimit, Reason, WalletState};
 use meridian_money::{ActionKind, Allowance, Used};
-use meridian_protocol::Budget;
-use meridian_protocol::ports::{Book, Slot};
-use meridian_time::{Span, Timestamp};
+use meridian_protocol::ports::Book;
+use meridian_time::Span;
 
-use super::windows::Question;
-use super::{Age, Claims, Escrow, EscrowVerdict, Horizon};
+use super::step::Step;
+use super::sums::Sums;
+use super::windows::{NotYet, Question};
+use super::{Claims, EscrowVerdict};
 use crate::ledger::Posting;
-use crate::money::Undecided;
 
-/// One that has been declined elsewhere never comes back.
-const KEPT_MAX: Span = Span::from_secs(1);
-
-#[derive(Clone, Copy)]
-pub struct KeptTurn {
-    age: Age,
-    /// As [`Horizon::overdue`] tells the time.
-    until: Timestamp,
-    /// Whether it was kept or renewed since the last sweep.
-    pub is_wanted: bool,
-}
-
-impl KeptTurn {
-    /// The rest of an age may change between attempts.
-    pub fn is_of(self, age: Age) -> bool {
-        self.age.tie_break == age.tie_break
+/// Whether the cap allows a credit beside these claims.
+pub fn room_for(wallet: WalletState, claims: Sums, kind: ActionKind, change: i64) -> Allowance {
+    match Allowance::of_credit(wallet, claims.undecided(), change) {
+        allowance if kind.is_bound_by_limits() || allowance == Allowance::Within => allowance,
+        // A privileged one could commit below an ordinary one, and take the room that it was promised.
+        _ if claims.credits > claims.unlimited_credits => Allowance::Undecided,
+        _ => Allowance::Within,
     }
 }
 
-impl Escrow {
-    /// For a credit that was ruled [`EscrowVerdict::NearCap`].
-    #[cold]
-    pub fn keep_turn(&mut self, slot: Slot, age: Age, Horizon { overdue: now, .. }: Horizon) {
-        if now == Timestamp::MAX || now - age.since < self.starving {
-            return;
-        }
-        // The longer it has been under way, the longer it rests between attempts.
-        let until = now + (now - age.since).max(self.starving * 2).min(KEPT_MAX);
-        self.wallets.contend(slot).kept.set(Some(KeptTurn { age, until, is_wanted: true }));
-        self.with_lows.insert(slot);
-    }
+fn allowance(
+    wallet: WalletState,
+    limit: DebitLimit,
+    debited: i128,
+    claims: Sums,
+    amount: i128,
+) -> Allowance {
+    let may_leave = claims.released + claims.unlimited_debits;
+    let used = Used { debited, held: wallet.held, undecided: claims.debits, may_leave };
+    Allowance::of_debit(limit, used, amount)
+}
 
-    /// The ruling by the wallet's limits alone, on the part of a `whole` claim that its hold does not cover.
-    #[cold]
-    pub(super) fn rule_by_limits(
-        &self,
-        history: (&impl Book, &Budget),
-        (id, wallet): (WalletId, WalletState),
-        (posting @ Posting { slot, change, kind }, whole): (Posting, Posting),
-        (age, at): (Age, Timestamp),
-        horizon: Horizon,
-    ) -> EscrowVerdict {
-        let claims = self.wallets.get(slot);
-        let contended = claims.and_then(Claims::contended);
-        // Every step gives way to an undecided change of terms, which may be of these limits.
-        if change == 0 || contended.is_some_and(|it| it.operations.amendments > 0) {
-            return EscrowVerdict::Claim;
+impl<B: Book> Step<'_, B> {
+    pub fn by_limits(&self, wallet: WalletState) -> EscrowVerdict {
+        let Posting { change, kind, .. } = self.posting;
+        if change < 0 {
+            let limit = wallet.limits.debit_limit;
+            return limit.map_or(EscrowVerdict::Claim, |it| self.by_debit_limit(it));
         }
-        let ruling = match change {
-            ..0 => {
-                let ruling = self.rule_debit(history, (id, wallet), posting, at, horizon.floor);
-                self.windows.borrow_mut().count(slot, -i128::from(whole.change));
-                ruling
+        let room = |claims| room_for(wallet, claims, kind, change);
+        match room(self.sums()) {
+            Allowance::Within => EscrowVerdict::Claim,
+            Allowance::Over => EscrowVerdict::Forbidden(self.id, Reason::Cap),
+            // A payer with no money is found out at once, and so takes no turn.
+            Allowance::Undecided if !self.request.is_backed => EscrowVerdict::Unbacked,
+            Allowance::Undecided if self.stuck().map(room) == Some(Allowance::Undecided) => {
+                EscrowVerdict::Stuck
             }
-            0.. => rule_credit((id, wallet), (slot, change, kind), claims),
-        };
-        let Some(kept) = contended.map(|it| &it.kept) else { return ruling };
-        let is_declined = matches!(ruling, EscrowVerdict::Forbidden(..));
-        kept.set(
-            kept.get().filter(|it| horizon.overdue <= it.until && !(is_declined && it.is_of(age))),
-        );
-        match kept.get() {
-            Some(turn) if !is_declined && turn.age < age && !turn.is_of(age) => {
-                EscrowVerdict::Yield
-            }
-            _ => ruling,
+            Allowance::Undecided => EscrowVerdict::Yield,
         }
     }
 
-    fn rule_debit(
-        &self,
-        history: (&impl Book, &Budget),
-        (id, wallet): (WalletId, WalletState),
-        Posting { slot, change, kind }: Posting,
-        at: Timestamp,
-        floor: Timestamp,
-    ) -> EscrowVerdict {
-        let WalletLimits { debit_limit: Some(limit), .. } = wallet.limits else {
-            return EscrowVerdict::Claim;
-        };
-        let (claims, amount) = (self.wallets.get(slot), -i128::from(change));
-        let undecided = claims.map_or(0, Claims::whole_debits);
-        let others = claims.and_then(Claims::contended).map(|it| it.operations).unwrap_or_default();
+    fn by_debit_limit(&self, limit: DebitLimit) -> EscrowVerdict {
+        let Posting { change, kind, .. } = self.posting;
+        let (claims, amount) = (self.sums(), -i128::from(change));
         if !kind.is_bound_by_limits() {
             // It could commit below an ordinary debit, and use what that was promised.
-            let must_wait =
-                kind == ActionKind::PostPrivileged && undecided > others.unlimited_debits;
+            let must_wait = kind == ActionKind::PostPrivileged
+                && claims.has_ordinary_debit()
+                && self.may_pass(limit, amount);
             return if must_wait { EscrowVerdict::Wait } else { EscrowVerdict::Claim };
         }
-        let oldest = claims.and_then(Claims::oldest);
-        let question = Question {
-            slot,
-            window: limit.window,
-            at,
-            floor,
-            settled: oldest.map_or(floor, |it| floor.min(it - Span::NANOSECOND)),
-            undecided,
+        let debited = match self.debited(limit, amount) {
+            Ok(Some(debited)) => debited,
+            Ok(None) => return EscrowVerdict::Claim,
+            Err(NotYet) => return EscrowVerdict::Yield,
         };
-        let may_leave =
-            if others.releases > 0 { wallet.held.into() } else { others.unlimited_debits };
-        let allowance = |debited, undecided| {
-            Allowance::of_debit(
-                limit,
-                Used { debited, held: wallet.held, undecided, may_leave },
-                amount,
-            )
-        };
-        let is_within = |most| allowance(most, 0) == Allowance::Within;
-        let found = self.windows.borrow_mut().debited(history, question, is_within);
-        match found.map(|it| it.map_or(Allowance::Within, |debited| allowance(debited, undecided)))
-        {
-            Ok(Allowance::Within) => EscrowVerdict::Claim,
-            Ok(Allowance::Over) => EscrowVerdict::Forbidden(id, Reason::Limit),
-            Ok(Allowance::Undecided) => EscrowVerdict::Wait,
-            Err(_not_yet) => EscrowVerdict::Yield,
+        let beside = |claims| allowance(self.wallet, limit, debited, claims, amount);
+        match beside(claims) {
+            Allowance::Within => EscrowVerdict::Claim,
+            Allowance::Over => EscrowVerdict::Forbidden(self.id, Reason::Limit),
+            Allowance::Undecided if self.stuck().map(beside) == Some(Allowance::Undecided) => {
+                EscrowVerdict::Stuck
+            }
+            Allowance::Undecided => EscrowVerdict::Wait,
         }
     }
-}
 
-fn rule_credit(
-    (id, wallet): (WalletId, WalletState),
-    (slot, change, kind): (Slot, i64, ActionKind),
-    claims: Option<Claims>,
-) -> EscrowVerdict {
-    let undecided = claims.map_or_else(Undecided::default, |it| Undecided {
-        debits: it.whole_debits(),
-        ..it.undecided()
-    });
-    let has_ordinary_credit = || {
-        claims.is_some_and(|it| it.open().any(|it| it.change > 0 && it.kind.is_bound_by_limits()))
-    };
-    match Allowance::of_credit(wallet, undecided, change) {
-        Allowance::Within => EscrowVerdict::Claim,
-        // A privileged one could commit below that, and take the room that it was promised.
-        _ if !kind.is_bound_by_limits() && !has_ordinary_credit() => EscrowVerdict::Claim,
-        Allowance::Over if kind.is_bound_by_limits() => EscrowVerdict::Forbidden(id, Reason::Cap),
-        Allowance::Over | Allowance::Undecided => EscrowVerdict::NearCap(slot),
+    /// Whether the wallet's claims and so much `more` might pass this limit, which need not be its own. It errs towards yes.
+    pub fn may_pass(&self, limit: DebitLimit, more: i128) -> bool {
+        let is_within = |debited| {
+            allowance(self.wallet, limit, debited, self.sums(), more) == Allowance::Within
+        };
+        !self.debited(limit, more).is_ok_and(|it| it.is_none_or(is_within))
+    }
+
+    /// The posted debits of the limit's window. Or None, if so much `more` is surely within it.
+    fn debited(&self, limit: DebitLimit, more: i128) -> Result<Option<i128>, NotYet> {
+        let (floor, oldest) = (self.horizon.floor, self.claims.and_then(Claims::oldest));
+        let question = Question {
+            slot: self.posting.slot,
+            window: limit.window,
+            is_proposed: self.wallet.limits.debit_limit.is_none_or(|it| it.window != limit.window),
+            at: self.at,
+            floor,
+            settled: oldest.map_or(floor, |it| floor.min(it - Span::NANOSECOND)),
+            undecided: self.sums().debits,
+        };
+        let is_within =
+            |most| allowance(self.wallet, limit, most, Sums::default(), more) == Allowance::Within;
+        self.escrow.windows.borrow_mut().debited(self.history, question, is_within)
+    }
+
+    /// After the last question about its wallet's debits, and before its claim.
+    pub fn count_against_limit(&self) {
+        let Posting { slot, change, .. } = self.whole;
+        if change < 0 && self.wallet.limits.debit_limit.is_some() {
+            self.escrow.windows.borrow_mut().count(slot, -i128::from(change));
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Escrow: what undecided attempts have claimed of each wallet, and who waits for them.
 //!
-//! [`money`](crate::money) says whether a leg fits, cannot fit, or depends on what is undecided. This
-//! is the scheduling around that rule. An ordinary credit never waits. A debit that depends on undecided credits
+//! [`step`] says whether a leg fits, cannot fit, or depends on what is undecided, and [`precedence`] who then
+//! goes first. An ordinary credit never waits. A debit that depends on undecided credits
 //! may *ride*: it draws what it lacks from particular ones, and commits only if they do, and later.
 //! **No unit of money is given to two debits**, so none overdraws at its timestamp.
 //!
@@ -18,7 +18,10 @@ mod limits;
 mod lows;
 mod operations;
 mod plain;
+mod precedence;
 mod queue;
+mod step;
+mod sums;
 mod table;
 mod waiting;
 mod windows;
@@ -26,7 +29,7 @@ mod windows;
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 
-use meridian_model::{Identity, Kind, Plan, Reason, WalletId, WalletLimits, WalletStatus};
+use meridian_model::{Action, Identity, Kind, Plan, Reason, WalletId, WalletStatus};
 use meridian_money::{ActionKind, is_within_limits_at_a_glance};
 use meridian_protocol::Budget;
 use meridian_protocol::ports::{Account, Book, Slot};
@@ -40,6 +43,8 @@ use crate::money::{Fit, Funds, Undecided};
 pub use age::{Age, RetryAges};
 use contended::{Claim, ContendedWallet};
 use operations::OperationClaims;
+use precedence::TurnNote;
+use sums::Sums;
 use table::{ClaimTable, Claims};
 
 /// How many riders may wait to be decided one after another. A chain grows at the pace of its
@@ -92,15 +97,15 @@ pub enum EscrowVerdict {
     Claim,
     /// It is covered once it has [drawn on credits](Escrow::draw).
     Ride,
-    /// It has a large credit, and is not backed.
+    /// It has a credit that is large or near a cap, and is not backed.
     Unbacked,
     Wait,
     /// Whether its credit to this wallet overflows depends on undecided claims.
     MayOverflow(Slot),
-    /// It pays a wallet that is being drained or is crowded, so it must try again later.
+    /// It must try again later, since it cannot wait in a queue, or another step goes first.
     Yield,
-    /// Whether its credit passes this wallet's cap depends on undecided claims. It yields, and may [keep its turn](Escrow::keep_turn).
-    NearCap(Slot),
+    /// The same, but it depends on claims that are stuck. So it holds up nobody meanwhile.
+    Stuck,
     Decline(Slot),
     /// The wallet could not have paid at this timestamp.
     DeclineAt(Slot, Timestamp),
@@ -157,8 +162,9 @@ pub struct Escrow {
     starving: Span,
     wallets: ClaimTable,
     windows: RefCell<windows::Windows>,
-    /// Those that may keep their low balances, or a credit's turn.
-    with_lows: BTreeSet<Slot>,
+    /// Those that may keep their low balances, or have a precedence.
+    watched: BTreeSet<Slot>,
+    turn_notes: RefCell<VecDeque<(Slot, TurnNote)>>,
     /// By the rider's stamp.
     draws: FxHashMap<Timestamp, Vec<Draw>>,
     /// Wallets with a queue, whose claims or waiters have changed.
@@ -177,7 +183,8 @@ impl Escrow {
             starving,
             wallets: ClaimTable::new(seed),
             windows: RefCell::default(),
-            with_lows: BTreeSet::new(),
+            watched: BTreeSet::new(),
+            turn_notes: RefCell::default(),
             draws: FxHashMap::default(),
             woken: vec![],
             alarms: VecDeque::new(),
@@ -234,10 +241,13 @@ impl Escrow {
             .iter()
             .all(|&it| self.is_unhindered(book, book.account(it.slot), it, at))
         {
-            debug_assert_eq!(self.weigh(history, claim_request, at, horizon), EscrowVerdict::Claim);
+            debug_assert_eq!(
+                self.weigh(history, &claim_request, at, horizon()),
+                EscrowVerdict::Claim
+            );
             return EscrowVerdict::Claim;
         }
-        self.weigh(history, claim_request, at, horizon)
+        self.weigh(history, &claim_request, at, horizon())
     }
 
     /// Whether it is a plain posting that fits with ease, on a wallet where nothing else goes on.
@@ -264,91 +274,6 @@ impl Escrow {
             && matches!(funds.fit(change), Fit::Fits)
             && !funds.is_large(change)
             && is_within_limits_at_a_glance(wallet, undecided, change)
-    }
-
-    #[inline(never)]
-    fn weigh(
-        &self,
-        history @ (book, _): (&impl Book, &Budget),
-        claim_request: ClaimRequest,
-        at: Timestamp,
-        horizon: impl Fn() -> Horizon,
-    ) -> EscrowVerdict {
-        let mut ruling = EscrowVerdict::Claim;
-        for &whole in claim_request.postings {
-            let posting @ Posting { slot, change, kind } =
-                operations::beyond_hold(book, whole, claim_request.plan);
-            let claims = self.wallets.get(slot);
-            let contended = claims.and_then(Claims::contended);
-            let is_plain = kind == ActionKind::Post;
-            let held = if is_plain && change >= 0 { 0 } else { book.unspendable(slot, at) };
-            let account = book.account(slot);
-            let wallet = account.state(book.amendments(slot), held);
-            if wallet.limits != WalletLimits::NONE {
-                let (owner, when) = ((account.wallet, wallet), (claim_request.age, at));
-                ruling = ruling.max(self.rule_by_limits(
-                    history,
-                    owner,
-                    (posting, whole),
-                    when,
-                    horizon(),
-                ));
-            }
-            if (!is_plain
-                || wallet.status != WalletStatus::Open
-                || contended.is_some_and(ContendedWallet::is_restricted))
-                && let Some(found) =
-                    operations::rule((account.wallet, wallet), posting, claims, claim_request)
-            {
-                ruling = ruling.max(found);
-                continue;
-            }
-            let funds =
-                Funds::of(wallet, claims.map_or_else(Undecided::default, Claims::undecided));
-            let may_be_freed = || contended.is_some_and(|it| it.operations.releases > 0);
-            let is_next = || !contended.is_some_and(|it| it.is_behind_older(claim_request.age));
-            let can_ride = |lacking| {
-                // A rider draws only what it lacks itself, so the wallet must owe nothing besides.
-                claim_request.may_ride
-                    && is_plain
-                    && !funds.is_beyond_limit()
-                    && contended.is_none_or(|it| it.operations.unlimited_debits == 0)
-                    && claims.is_some_and(|it| lacking <= it.spare() && it.is_moving(horizon()))
-            };
-            ruling = ruling.max(match funds.fit(change) {
-                Fit::Overflows => return EscrowVerdict::Overflow(slot),
-                Fit::Short if !may_be_freed() => return EscrowVerdict::Decline(slot),
-                Fit::Fits | Fit::MayOverflow
-                    if !claim_request.is_backed && funds.is_large(change) =>
-                {
-                    EscrowVerdict::Unbacked
-                }
-                Fit::MayOverflow => EscrowVerdict::MayOverflow(slot),
-                Fit::Fits if funds.crowds_out_small(change) => EscrowVerdict::Yield,
-                Fit::Fits
-                    if change > 0
-                        && contended.is_some_and(|it| it.pauses_credits_of(claim_request.age)) =>
-                {
-                    EscrowVerdict::Yield
-                }
-                Fit::Fits if change >= 0 || is_next() => EscrowVerdict::Claim,
-                Fit::Undecided { lacking } if is_next() && can_ride(lacking) => EscrowVerdict::Ride,
-                // No lack of funds declines it, now or in the past.
-                _ if kind == ActionKind::PostPrivileged => EscrowVerdict::Wait,
-                // In the past its hold may have had more left.
-                _ if kind.exceeds_hold() => EscrowVerdict::Wait,
-                _ if claim_request.stamp > horizon().overdue || may_be_freed() => {
-                    EscrowVerdict::Wait
-                }
-                _ => {
-                    let needed = funds.balance_needed_for(-i128::from(change));
-                    let low = contended
-                        .and_then(|it| it.lows.as_ref()?.short_of(needed, claim_request.stamp));
-                    low.map_or(EscrowVerdict::Wait, |at| EscrowVerdict::DeclineAt(slot, at))
-                }
-            });
-        }
-        ruling
     }
 
     /// It reads no claim, and errs towards yes.
@@ -407,27 +332,50 @@ impl Escrow {
         }
     }
 
-    /// Its stamp is above that of every earlier claim.
+    /// Its stamp is above that of every earlier claim. An operation has a `plan`.
     #[inline(always)]
-    pub fn claim(&mut self, postings: &[Posting], by: Claimant) -> Place {
+    pub fn claim(
+        &mut self,
+        book: &impl Book,
+        (postings, plan): (&[Posting], Option<&Plan>),
+        by: Claimant,
+    ) -> Place {
         let mut place = Place::default();
-        postings.iter().for_each(|&it| place = Place(self.claim_one(it, &by).hint));
+        for &posting in postings {
+            place = Place(match plan.filter(|_| !OperationClaims::leave_out(posting.kind)) {
+                Some(plan) => {
+                    let action = plan.action_on(book.account(posting.slot).wallet);
+                    self.claim_contended(posting, by, Some(action))
+                }
+                None => self.claim_one(posting, &by).hint,
+            });
+        }
         place
     }
 
+    /// For a posting that [counts only by its amount](OperationClaims::leave_out).
     #[inline(always)]
     pub fn claim_one(&mut self, posting: Posting, by: &Claimant) -> Claimed {
         let Posting { slot, change, kind } = posting;
-        let is_plain = OperationClaims::leave_out(kind) && by.depth == 0;
-        let hint = if is_plain { self.wallets.add_plain(slot, (change, kind), by) } else { None };
-        Claimed { slot, hint: hint.unwrap_or_else(|| self.claim_contended(posting, *by)) }
+        debug_assert!(OperationClaims::leave_out(kind));
+        let hint =
+            if by.depth == 0 { self.wallets.add_plain(slot, (change, kind), by) } else { None };
+        Claimed { slot, hint: hint.unwrap_or_else(|| self.claim_contended(posting, *by, None)) }
     }
 
     #[inline(never)]
-    fn claim_contended(&mut self, Posting { slot, change, kind }: Posting, by: Claimant) -> u32 {
+    fn claim_contended(
+        &mut self,
+        Posting { slot, change, kind }: Posting,
+        by: Claimant,
+        action: Option<Action>,
+    ) -> u32 {
         let (contended, claim) = (self.wallets.contend(slot), Claim::new(change, kind, by));
         if claim.spare > 0 || contended.queue.watched > 0 {
             contended.wake(slot, &mut self.woken);
+        }
+        if let Some(action) = action {
+            contended.operations.add(claim, action);
         }
         contended.add(claim)
     }
@@ -579,6 +527,14 @@ impl<'a> Claims<'a> {
         match self {
             Self::Plain(plain) => plain.undecided(),
             Self::Contended(contended) => contended.undecided(),
+        }
+    }
+
+    fn sums(self) -> Sums {
+        let Undecided { debits, credits } = self.undecided();
+        match self {
+            Self::Plain(_) => Sums { debits, credits, ..Sums::default() },
+            Self::Contended(it) => Sums { debits: it.debits, credits, ..it.operations.sums },
         }
     }
 

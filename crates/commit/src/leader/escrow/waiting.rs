@@ -7,6 +7,7 @@
 //! recent past: see [`lows`](super::lows). Failing that, a wallet whose first waiter starves is
 //! *drained*: younger credits and draws on its holds yield until all who were queued then are decided. A drain that drags
 //! on becomes strict, and lets nobody pass. **So the oldest transfer is always decided in the end.**
+//! A debit that depends on [stuck](super::precedence) claims leaves the queue, and so drains nothing.
 
 use std::collections::BTreeSet;
 
@@ -26,7 +27,7 @@ use crate::ledger::Posting;
 use crate::money::Funds;
 
 /// A wait has dragged on once it is this many times as long as starving takes.
-const DRAGGING: i64 = 4;
+pub const DRAGGING: i64 = 4;
 
 /// Only these can be made to wait. A change of terms counts as a debit of nothing.
 fn debits(postings: &[Posting]) -> impl Iterator<Item = Posting> {
@@ -49,7 +50,7 @@ impl Escrow {
         claim_request: ClaimRequest,
         waiter: Waiter,
         came: Monotonic,
-        floor: Timestamp,
+        horizon @ Horizon { floor, .. }: Horizon,
     ) {
         let ClaimRequest { kind, age, stamp, may_ride, is_watched, .. } = claim_request;
         for posting @ Posting { slot, change, .. } in debits(claim_request.postings) {
@@ -59,7 +60,8 @@ impl Escrow {
             contended.queue.insert((age, waiter), queued);
             contended.lows.get_or_insert_with(|| Box::new(LowBalances::new(floor))).is_wanted =
                 true;
-            self.with_lows.insert(slot);
+            contended.review_precedence(horizon, self.starving);
+            self.watched.insert(slot);
             contended.wake(slot, &mut self.woken);
             if self.alarms.back() != Some(&(stamp, slot)) {
                 self.alarms.push_back((stamp, slot));
@@ -176,19 +178,20 @@ impl Escrow {
 
     /// Lows outlast their queue for a while, since those who lost may be on their way back to it.
     pub(super) fn forget_unwanted_lows(&mut self) {
-        self.with_lows.retain(|slot| {
+        self.watched.retain(|slot| {
             let Some(contended) = self.wallets.contended_mut(*slot) else {
                 return false;
             };
             if contended.queue.is_empty() {
                 contended.lows.take_if(|lows| !std::mem::take(&mut lows.is_wanted));
             }
-            contended.kept.get_mut().take_if(|turn| !std::mem::take(&mut turn.is_wanted));
-            let has_lows = contended.lows.is_some() || contended.kept.get().is_some();
+            let is_watched = contended.lows.is_some()
+                || contended.precedence.is_some()
+                || !contended.queue.is_empty();
             if contended.is_empty() {
                 self.wallets.remove_if_empty(*slot);
             }
-            has_lows
+            is_watched
         });
     }
 

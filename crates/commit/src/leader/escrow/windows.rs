@@ -18,6 +18,8 @@ const RECENT_MAX: usize = 4_096;
 pub struct Question {
     pub slot: Slot,
     pub window: Span,
+    /// It is not the window of the wallet's limit, but of one that may be set.
+    pub is_proposed: bool,
     /// The window's end. It is above `floor`, but may be below that of an earlier question.
     pub at: Timestamp,
     /// No posting is above this, and it never falls.
@@ -48,6 +50,7 @@ struct Bound {
 }
 
 struct Window {
+    length: Span,
     /// While the wallet has no limit, its debits are not [counted](Windows::count).
     limit_set: Option<Timestamp>,
     start: RunningSum,
@@ -57,17 +60,21 @@ struct Window {
     paging: Option<PagingIn>,
 }
 
+/// With [`Question::is_proposed`].
+type Key = (Slot, bool);
+
 #[derive(Default)]
 pub struct Windows {
     /// Two generations, so that forgetting needs no search.
-    recent: FxHashMap<Slot, Window>,
-    earlier: FxHashMap<Slot, Window>,
+    recent: FxHashMap<Key, Window>,
+    earlier: FxHashMap<Key, Window>,
 }
 
 impl Windows {
     /// Every debit of a wallet that has a limit is counted before it is claimed. One that is not claimed does no harm.
     pub fn count(&mut self, slot: Slot, amount: i128) {
-        let kept = self.recent.get_mut(&slot).or_else(|| self.earlier.get_mut(&slot));
+        let key = (slot, false);
+        let kept = self.recent.get_mut(&key).or_else(|| self.earlier.get_mut(&key));
         let Some(window) = kept else { return };
         window.bound = window.bound.filter(|_| window.is_intact());
         if let Some(bound) = &mut window.bound {
@@ -84,9 +91,12 @@ impl Windows {
         is_harmless: impl Fn(i128) -> bool,
     ) -> Result<Option<i128>, NotYet> {
         let limit_set = book.amendments(slot).debit_limit_changed();
-        let kept = self.recent.remove(&slot).or_else(|| self.earlier.remove(&slot));
-        let kept = kept.filter(|it| it.limit_set == limit_set && it.is_intact());
-        let mut window = kept.unwrap_or_else(|| Window::new(limit_set, floor - length));
+        let key = (slot, question.is_proposed);
+        let kept = self.recent.remove(&key).or_else(|| self.earlier.remove(&key));
+        let kept = kept.filter(|it| it.length == length && it.is_intact());
+        let mut window = kept.unwrap_or_else(|| Window::new(length, floor));
+        window.bound.take_if(|_| question.is_proposed || window.limit_set != limit_set);
+        window.limit_set = limit_set;
         let enough = window.bound.filter(|it| it.from <= at && is_harmless(it.most));
         let is_fresh = |it: Bound| it.debits < UNREAD_DEBITS_MAX && at - it.from < UNREAD_SPAN_MAX;
         let found = match enough.is_some_and(is_fresh) {
@@ -104,15 +114,15 @@ impl Windows {
             self.earlier = std::mem::take(&mut self.recent);
         }
         window.parity = window.parity();
-        self.recent.insert(slot, window);
+        self.recent.insert(key, window);
         found.or_else(|not_yet| enough.map(|_| None).ok_or(not_yet))
     }
 }
 
 impl Window {
-    fn new(limit_set: Option<Timestamp>, after: Timestamp) -> Self {
-        let start = RunningSum { passed: after, sum: 0 };
-        Self { limit_set, start, end: start, bound: None, parity: 0, paging: None }
+    fn new(length: Span, floor: Timestamp) -> Self {
+        let start = RunningSum { passed: floor - length, sum: 0 };
+        Self { length, limit_set: None, start, end: start, bound: None, parity: 0, paging: None }
     }
 
     fn parity(&self) -> i128 {

@@ -264,7 +264,7 @@ impl<B: Book> Leader<'_, B> {
                     is_funded,
                     depth,
                 };
-                let place = self.claim(postings, &mut claimant, ruling);
+                let place = self.claim(claim_request, &mut claimant, ruling);
                 self.leadership
                     .participant
                     .remote_attempts
@@ -293,14 +293,10 @@ impl<B: Book> Leader<'_, B> {
                     .unprepared
                     .insert(attempt, Unprepared::Parked(from, parked));
             }
-            EscrowVerdict::Wait | EscrowVerdict::MayOverflow(_) | EscrowVerdict::Yield => {
-                self.vote(from, attempt, Vote::Contended)
-            }
-            EscrowVerdict::NearCap(slot) => {
-                let horizon = self.horizon();
-                self.leadership.escrow.keep_turn(slot, claim_request.age, horizon);
-                self.vote(from, attempt, Vote::Contended)
-            }
+            EscrowVerdict::Wait
+            | EscrowVerdict::MayOverflow(_)
+            | EscrowVerdict::Yield
+            | EscrowVerdict::Stuck => self.vote(from, attempt, Vote::Contended),
             EscrowVerdict::Decline(slot) => {
                 let (wallet, reason) = (wallet_at(slot), Reason::Funds);
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp, reason });

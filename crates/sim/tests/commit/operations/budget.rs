@@ -3,7 +3,6 @@
 use meridian_engine::{Budget, Limits};
 use meridian_sim::{Check, Safeguard, Violation};
 
-use super::limits::debit_limit;
 use super::*;
 
 /// Each of 200 wallets of one group may pay 60 in an hour, has paid 50, and then sends two payments of 10.

@@ -6,14 +6,6 @@ use super::*;
 
 const HOUR: Span = Span::from_secs(3_600);
 
-pub fn cap(wallet: WalletId, cap: Option<i64>) -> Kind {
-    Kind::Amend { wallet, amendment: Amendment::MaxBalance(cap) }
-}
-
-pub fn debit_limit(wallet: WalletId, amount: i64, window: Span) -> Kind {
-    Kind::Amend { wallet, amendment: Amendment::DebitLimit(Some(DebitLimit { amount, window })) }
-}
-
 impl Bank {
     /// All the others must be declined for this reason.
     pub fn confirmed_among(&mut self, calls: &[CallId], reason: Reason) -> usize {

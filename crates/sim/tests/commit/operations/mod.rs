@@ -6,6 +6,7 @@ mod features;
 mod full_batches;
 mod limits;
 mod mixed;
+mod precedence;
 mod races;
 mod rejections;
 mod replacing;
@@ -61,6 +62,14 @@ pub fn set(wallet: WalletId, status: WalletStatus) -> Kind {
 
 pub fn limit(wallet: WalletId, limit: i64) -> Kind {
     Kind::Amend { wallet, amendment: Amendment::OverdraftLimit(limit) }
+}
+
+pub fn cap(wallet: WalletId, cap: Option<i64>) -> Kind {
+    Kind::Amend { wallet, amendment: Amendment::MaxBalance(cap) }
+}
+
+pub fn debit_limit(wallet: WalletId, amount: i64, window: Span) -> Kind {
+    Kind::Amend { wallet, amendment: Amendment::DebitLimit(Some(DebitLimit { amount, window })) }
 }
 
 /// Each array has a wallet of each group, opened with 100.

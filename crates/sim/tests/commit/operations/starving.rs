@@ -81,10 +81,9 @@ fn beside_tips() {
     starves_nobody(|hold, pair, _| tip(hold, &of(pair, 1_001)));
 }
 
-/// Each is claimed, and then declined since its payee is closed. No drain puts off a chargeback.
+/// Each is claimed, and then declined since its payee is closed.
 #[test]
-#[should_panic(expected = "it waits for as long as they come")]
-fn known_bug_a_debit_waits_beside_chargebacks_that_are_always_undecided() {
+fn beside_chargebacks_that_are_always_undecided() {
     let stream: Stream = |_, [payer, _], closed| chargeback(&of([payer, closed], 5_000));
     assert!(is_decided(stream, 200_000, true, true), "it waits for as long as they come");
 }
