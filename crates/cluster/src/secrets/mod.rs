@@ -37,6 +37,7 @@ pub use join_token::JoinToken;
 pub use signing::{Signatory, Signature, Signer, Verifier};
 pub use time_keys::{NtpKey, TimeKeys, key_id};
 pub use tls::{API_SERVER_NAME, NodeKeys, PeerTls};
+pub(crate) use tokens::NAME_BYTES_MAX;
 pub use tokens::{Grant, Revocation, TokenHash, Wallets, epoch_of, hash_of, new_token};
 
 /// A token in this variable is used in place of the ones beside the cluster file.

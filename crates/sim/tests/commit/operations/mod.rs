@@ -1,11 +1,14 @@
 //! Holds, refunds, exchanges, changes of terms and deadlines, among three groups that share no node.
 
 mod budget;
+mod extremes;
 mod fairness;
 mod features;
 mod full_batches;
 mod limits;
+mod memory;
 mod mixed;
+mod payers_first;
 mod precedence;
 mod races;
 mod rejections;
