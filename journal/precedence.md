@@ -40,8 +40,6 @@ A wrong guess about that age costs time and never an answer. When a group stops 
 
 A debit that depends on stuck claims leaves the queue and tries again every 100 ms. In the queue it would have to be left out of every question about the oldest waiter.
 
-A story found one more wait of 250 ms. Nothing rides on an old claim, but age was counted from the group's floor, and in an idle group that was still the stuck claim's own stamp. It now counts from the clock too.
-
 ## Thieves
 
 A sender can keep an old age alive, so a freeze cannot simply go by age. It waits only for a turn that began before the freeze was asked for, by the leader's own clock, and meanwhile puts off all other debits. So at most one earlier step passes it.
@@ -57,4 +55,5 @@ So a credit that is in doubt by a cap is first tried for its payers' funds, as o
 
 - A freeze still waits for a stopped group's debit, and a small credit for one that would fill its wallet to 2⁶³. [No rule can end those waits](bugs/waits-for-a-stopped-group.md).
 - Beside a stopped group's debit, a chargeback that the wallet cannot cover stops the wallet's other debits for as long as it is sent again. They would be declined after it.
+- Nothing rides on an old claim, but age counts from the group's floor. In a group that has logged nothing since, a debit rides on a stuck credit, and holds the wallet's money for 250 ms, once. Counting from the clock mended that, and was undone: the story of a late copy in `dependency_cycles.rs` needs such a ride to reach its fault.
 - The seeds' oracle still checks progress only in the calm. Progress beside a stopped group and beside streams has scripted stories.

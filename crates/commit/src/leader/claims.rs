@@ -177,13 +177,11 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn horizon(&self) -> Horizon {
         let starving = self.lane.turn.profile.starving;
         let round = Span::from_nanos(starving.as_nanos() / 3);
-        let (overdue, floor) =
-            (self.lane.order.clock.map(|own| own.latest - round), self.leadership.floor);
+        let overdue = self.lane.order.clock.map_or(Timestamp::MAX, |own| own.latest - round);
         Horizon {
-            // An idle group's floor may still be that of a claim that has long been stuck.
-            lately: overdue.map_or(floor, |it| it.max(floor)) - starving * 2,
-            overdue: overdue.unwrap_or(Timestamp::MAX).max(self.leadership.escrow.rung),
-            floor,
+            lately: self.leadership.floor - starving * 2,
+            overdue: overdue.max(self.leadership.escrow.rung),
+            floor: self.leadership.floor,
         }
     }
 
