@@ -49,7 +49,7 @@ A waiting override keeps a turn for up to a second after its request has ended. 
 ## Hopeless credits
 
 With the rule alone, 200 large credits from an empty wallet no longer held up a capped merchant, but they took turns among themselves: 17 were declined in a second. A large credit with real money would have queued behind them.
-So a credit that is in doubt by a cap is first tried for its payers' funds, as one that might overflow already was.
+So a credit that is in doubt by a cap is first tried for its payers' funds, as one that might overflow already was. Then 7,000 were declined in a second, and the merchant's payments took 50 ms at most.
 
 ## What is left
 

@@ -31,6 +31,18 @@ For more, another thread goes through the wallet's rows once and leaves a mark i
 
 It still keeps two running sums and an upper bound for each wallet, since a whole window takes two seeks in each run. They are now kept for quiet wallets too, up to 8,192 in a group, and are forgotten by generations instead of by a search.
 
+## Measured
+
+Single runs on three nodes, on a host that was heavily loaded by other work.
+
+| | 0.5.0 | now |
+|---|--:|--:|
+| A debit after 10 million credits | 11 s | 28 ms, and 32 for a neighbour with no limit |
+| The same across a kill of its leader | as long again | 138 ms, and 125 for the neighbour |
+| Other wallets, beside 500 debits a second after 15 million | up to 16 s | up to 31 ms |
+| A debit with 2,000 postings in 600 archived runs | over 60 s | under 10 ms, with no fetch |
+| The first debit after 3 million that 0.5.0 wrote, some of them archived | not measured | 0.22 s, exact to the unit |
+
 ## The budget
 
 Listing for a write-off had a budget for each tick, and sums of debits had one for each debit. Now `Turn::budget` serves both, and the search for a forgotten attempt too. Requests may take three quarters of it, so that a flood of them stops no repair.
