@@ -189,7 +189,7 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn claim(
         &mut self,
-        postings: &[Posting],
+        ClaimRequest { postings, plan, .. }: ClaimRequest,
         by: &mut Claimant,
         ruling: EscrowVerdict,
     ) -> Place {
@@ -200,7 +200,7 @@ impl<B: Book> Leader<'_, B> {
             by.depth = by.depth.max(depth);
             self.leadership.attach(&Record::Ride { rider: by.prepare, credits });
         }
-        self.leadership.escrow.claim(postings, *by)
+        self.leadership.escrow.claim(&self.ledger.book, (postings, plan), *by)
     }
 
     pub(super) fn inherited_age(&mut self, postings: &[Posting], since: Timestamp) -> Timestamp {
@@ -218,11 +218,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn park(&mut self, claim_request: ClaimRequest, waiter: Waiter) {
-        self.leadership.escrow.park(
-            claim_request,
-            waiter,
-            self.lane.turn.now,
-            self.leadership.floor,
-        );
+        let horizon = self.horizon();
+        self.leadership.escrow.park(claim_request, waiter, self.lane.turn.now, horizon);
     }
 }

@@ -9,6 +9,7 @@ mod limits;
 mod memory;
 mod mixed;
 mod payers_first;
+mod precedence;
 mod races;
 mod rejections;
 mod replacing;
@@ -64,6 +65,14 @@ pub fn set(wallet: WalletId, status: WalletStatus) -> Kind {
 
 pub fn limit(wallet: WalletId, limit: i64) -> Kind {
     Kind::Amend { wallet, amendment: Amendment::OverdraftLimit(limit) }
+}
+
+pub fn cap(wallet: WalletId, cap: Option<i64>) -> Kind {
+    Kind::Amend { wallet, amendment: Amendment::MaxBalance(cap) }
+}
+
+pub fn debit_limit(wallet: WalletId, amount: i64, window: Span) -> Kind {
+    Kind::Amend { wallet, amendment: Amendment::DebitLimit(Some(DebitLimit { amount, window })) }
 }
 
 /// Each array has a wallet of each group, opened with 100.
