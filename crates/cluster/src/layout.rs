@@ -265,7 +265,7 @@ impl Node {
 
 impl ClusterFile {
     /// A node on `host` with an unused name and unused ports, like the last one in size. Its machine
-    /// is that of any process that the file already has on that host.
+    /// is that of any process that the file already has on that host, and its source the one that its region follows least.
     pub fn next_node(&self, region: u16, host: &str) -> Node {
         let last = self.nodes.last().expect("a cluster has nodes");
         let name = (self.nodes.len()..).map(|index| format!("node{index}"));
@@ -283,7 +283,9 @@ impl ClusterFile {
         let masters = self.masters.iter().map(|it| (&it.address, &it.machine));
         let references = self.references.iter().map(|it| (&it.address, &it.machine));
         let mut known = nodes.chain(masters).chain(references);
-        let neighbour = self.nodes.iter().rfind(|it| it.region == region).unwrap_or(last);
+        let neighbours = || self.active_nodes().map(|it| it.1).filter(|it| it.region == region);
+        let followers = |node: &&Node| neighbours().filter(|it| it.source == node.source).count();
+        let neighbour = neighbours().min_by_key(followers).unwrap_or(last);
         let machine = known.find(|(address, _)| address.host == host).map(|(_, machine)| machine);
         Node {
             machine: if host == LOOPBACK { &name } else { machine.map_or(host, String::as_str) }

@@ -17,6 +17,8 @@ mod layout;
 mod legacy;
 mod legacy_time;
 mod lookup;
+mod master_moves;
+mod master_placement;
 mod newest;
 mod node_masters;
 mod pieces;
@@ -57,6 +59,8 @@ pub enum Error {
     Io { action: &'static str, path: PathBuf, cause: std::io::Error },
     #[error("the cluster file {} is faulty: {problem}", path.display())]
     Faulty { path: PathBuf, problem: String },
+    #[error("the masters of the cluster file {} cannot be followed yet: {problem}", path.display())]
+    MastersNotFollowed { path: PathBuf, problem: String },
     #[error("that change would make the cluster file faulty: {problem}")]
     BadChange { problem: String },
     #[error("two copies of the cluster file disagree: {problem}")]

@@ -2,18 +2,18 @@
 //!
 //! Which nodes run one is part of the history, so all copies of the file agree on it. Each epoch starts or stops
 //! one master of a region at most, since only then do the quorums before and after share a master.
+//!
+//! Before that epoch a master runs as a *learner*: it follows the others, but nobody asks or counts it.
 
 use std::collections::BTreeSet;
 
-use meridian_model::NodeId;
 use serde::Serializer;
 
-use crate::{Change, ClusterFile, Master, Node, Result};
+use crate::{Change, ClusterFile, Edit, Master, Node, Result};
 
-/// With fewer, the loss of one would stop the time even where none may lie.
-const WANTED_MIN: usize = 3;
-/// The most that a clock asks, less one for a move.
-const WANTED_MAX: usize = 31;
+/// The key and value of the edit that makes a node a learner: `NAME.master=learner`.
+const MASTER: &str = "master";
+pub(crate) const LEARNER: &str = "learner";
 
 impl Node {
     pub fn runs_a_master(&self) -> bool {
@@ -21,7 +21,7 @@ impl Node {
     }
 
     /// It answers on the UDP port with the number of the node's `peer` port.
-    fn master(&self) -> Master {
+    pub(crate) fn master(&self) -> Master {
         Master {
             name: self.name.clone(),
             region: self.region,
@@ -35,6 +35,16 @@ impl Node {
             external: false,
             keyless: false,
         }
+    }
+}
+
+impl Edit {
+    pub fn making_a_learner(node: &str) -> Self {
+        Self::new(&format!("{node}.{MASTER}"), LEARNER)
+    }
+
+    pub(crate) fn learner(&self) -> Option<&str> {
+        self.key.strip_suffix(MASTER)?.strip_suffix('.')
     }
 }
 
@@ -69,7 +79,7 @@ impl ClusterFile {
     /// For a new cluster.
     pub(crate) fn choose_masters(&mut self) {
         for region in 0..self.regions as u16 {
-            while let Some(id) = self.vacancy(region, |_| true) {
+            for id in self.first_masters(region) {
                 self.nodes[usize::from(id)].master_from = Some(0);
             }
         }
@@ -89,79 +99,25 @@ impl ClusterFile {
         Ok(())
     }
 
-    /// Up to how many masters the region's nodes make up. With 3f+1, order rests on no source even while f of them lie.
-    fn masters_wanted(&self, region: u16) -> usize {
-        let enough = (3 * self.settings.liars as usize + 1).min(WANTED_MAX);
-        if self.has_masters_in_nodes(region) {
-            enough.max(WANTED_MIN)
-        } else if self.has_time_sources() {
-            0
-        } else {
-            enough
-        }
+    pub fn is_learner(&self, node: &Node) -> bool {
+        node.master_from.is_none()
+            && node.retired.is_none()
+            && self.edits.iter().any(|it| it.learner() == Some(&node.name))
     }
 
-    /// The node that should start a master next, if the region's active nodes have too few.
-    pub(crate) fn vacancy(&self, region: u16, is_up: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-        let active = || self.active_nodes().filter(|it| it.1.region == region);
-        let listed = self.listed_masters().filter(|it| it.region == region).map(|it| &it.machine);
-        let in_nodes = active().filter(|it| it.1.runs_a_master()).map(|it| &it.1.machine);
-        let taken = BTreeSet::from_iter(listed.chain(in_nodes));
-        let is_short = taken.len() < self.masters_wanted(region);
-        let is_free = |node: &Node| node.master_from.is_none() && !taken.contains(&node.machine);
-        let in_its_zone = |node: &Node| {
-            let zone = self.zone_of(node);
-            active()
-                .filter(|it| zone.is_some() && it.1.runs_a_master() && self.zone_of(it.1) == zone)
-                .count()
-        };
-        let free = active().filter(|&(id, node)| is_short && is_free(node) && is_up(id));
-        free.min_by_key(|it| in_its_zone(it.1)).map(|it| it.0)
+    /// The file as it would be if those learners counted. A learner goes by that with itself.
+    pub fn counting_learners(&self, is_counted: impl Fn(&str) -> bool) -> Self {
+        let mut then = self.clone();
+        for node in then.nodes.iter_mut().filter(|it| is_counted(&it.name) && self.is_learner(it)) {
+            node.master_from = Some(self.epoch);
+        }
+        then.derive_masters();
+        then
     }
 
     /// The retired nodes that still run a master.
     pub fn retired_masters(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|it| it.retired.is_some() && it.runs_a_master())
-    }
-
-    /// The next step that takes each region's masters off its retired nodes and onto enough active ones. It is empty
-    /// if none is needed, or if the nodes that could take one are down.
-    pub fn next_move_of_masters(&self, is_up: impl Fn(NodeId) -> bool) -> Change {
-        let mut change = Change::default();
-        for region in 0..self.region_count() {
-            let count = self.masters_in(region).count();
-            let leaving = self.retired_masters().filter(|it| it.region == region);
-            // No clock is left to need a quorum of them.
-            if !self.active_regions().contains(&region) {
-                change.stop_masters.extend(leaving.map(|it| it.name.clone()));
-                continue;
-            }
-            // One that is down goes first, since it helps no quorum.
-            let leaving = leaving.min_by_key(|it| self.node(&it.name).is_ok_and(|it| is_up(it.0)));
-            let stop = leaving.map(|it| it.name.clone()).filter(|name| {
-                self.with(&Change { stop_masters: vec![name.clone()], ..Change::default() }).is_ok()
-            });
-            match self.vacancy(region, &is_up) {
-                Some(id) if stop.is_none() || count <= 2 * self.settings.liars as usize + 1 => {
-                    change.start_masters.push(self.nodes[usize::from(id)].name.clone());
-                }
-                _ => change.stop_masters.extend(stop),
-            }
-        }
-        change
-    }
-
-    /// All those steps in one. It is sound only if no master that it stops is running.
-    pub fn whole_move_of_masters(&self, is_up: impl Fn(NodeId) -> bool) -> Result<Change> {
-        let (mut whole, mut then) = (Change::default(), self.clone());
-        loop {
-            let step = then.next_move_of_masters(&is_up);
-            if step == Change::default() {
-                return Ok(whole);
-            }
-            then = then.with(&step)?;
-            whole.extend(step);
-        }
     }
 
     pub(crate) fn check_masters_in_nodes(&self) -> std::result::Result<(), String> {
@@ -202,8 +158,7 @@ impl ClusterFile {
     /// Every master that there is, or that a node may come to run.
     pub(crate) fn possible_masters(&self) -> impl Iterator<Item = Master> {
         let spare = self.active_nodes().map(|it| it.1);
-        let spare =
-            spare.filter(|it| it.master_from.is_none() && self.masters_wanted(it.region) > 0);
+        let spare = spare.filter(|it| it.master_from.is_none() && self.masters_max(it.region) > 0);
         self.masters.iter().cloned().chain(spare.map(Node::master))
     }
 }

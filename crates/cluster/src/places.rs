@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::node_masters::LEARNER;
 use crate::validate::is_plain_name;
 use crate::{Change, ClusterFile, Edit, Node};
 
@@ -29,7 +30,7 @@ impl Edit {
     }
 
     pub(crate) fn stays_in_the_history(&self) -> bool {
-        self.moves_replicas() || self.key == FAR_REGIONS
+        self.moves_replicas() || self.key == FAR_REGIONS || self.learner().is_some()
     }
 }
 
@@ -80,11 +81,8 @@ impl ClusterFile {
         let regions = BTreeSet::from_iter(add.iter().map(|it| it.region));
         let mut start_masters = Vec::new();
         for region in regions.into_iter().filter(|&it| self.masters_in(it).next().is_none()) {
-            while let Some(id) = draft.vacancy(region, |_| true) {
-                let node = &mut draft.nodes[usize::from(id)];
-                node.master_from = Some(self.epoch + 1);
-                start_masters.push(node.name.clone());
-            }
+            let first = draft.first_masters(region).into_iter();
+            start_masters.extend(first.map(|id| draft.nodes[usize::from(id)].name.clone()));
         }
         Change { add, start_masters, ..Change::default() }
     }
@@ -93,8 +91,11 @@ impl ClusterFile {
         for edit @ Edit { key, value, .. } in
             self.edits.iter().filter(|it| it.stays_in_the_history())
         {
-            let why = match edit.zoned_node() {
+            let why = match edit.zoned_node().or(edit.learner()) {
                 Some(name) if self.node(name).is_err() => "there is no such node",
+                Some(_) if edit.learner().is_some() && value != LEARNER => {
+                    "`meridian move-masters` places the masters"
+                }
                 Some(_) if !is_plain_name(value) => "a zone is letters, digits, `-`, `_` or `.`",
                 None if key == FAR_REGIONS && value != "true" => "it cannot be taken back",
                 None if key == REPLICAS && self.replicas == 1 => {

@@ -32,7 +32,7 @@ fn such_a_master_leaves_a_retired_node() {
     let first = found(3, 1, false);
     let mut cluster =
         first.with(&Change { retire: vec!["node0".into()], ..Change::default() }).unwrap();
-    cluster = cluster.with(&cluster.whole_move_of_masters(|_| true).unwrap()).unwrap();
+    cluster = cluster.with(&cluster.move_of_masters_at_once(|_| true)).unwrap();
     assert_eq!(in_nodes(&cluster), ["node1"]);
     first.check_change_of_masters(&cluster).unwrap();
 }

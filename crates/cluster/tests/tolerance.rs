@@ -15,7 +15,7 @@ fn six_replicas_in_three_regions_are_two_in_each_and_bear_the_loss_of_any() {
             let regions = group.wanted.iter().map(|&it| cluster.nodes[usize::from(it)].region);
             assert!((0..3).all(|region| regions.clone().filter(|&it| it == region).count() == 2));
         }
-        let said = cluster.tolerance(|_| 4).to_string();
+        let said = cluster.tolerance().to_string();
         assert!(said.contains("any 2 machines down") && said.contains("without any one region"));
     }
 }
@@ -23,12 +23,12 @@ fn six_replicas_in_three_regions_are_two_in_each_and_bear_the_loss_of_any() {
 #[test]
 fn four_replicas_in_three_regions_stop_without_the_region_that_has_two() {
     let stopped = |nodes| {
-        let regions = cluster(nodes, 3, 4).tolerance(|_| 4).regions;
+        let regions = cluster(nodes, 3, 4).tolerance().regions;
         assert!(regions.iter().all(|it| !it.can_lose_transfers));
         Vec::from_iter(regions.iter().map(|it| it.groups_stopped))
     };
     assert_eq!([4, 6].map(stopped), [[24, 0, 0], [8, 8, 8]]);
-    let said = cluster(4, 3, 4).tolerance(|_| 4).to_string();
+    let said = cluster(4, 3, 4).tolerance().to_string();
     assert!(said.ends_with(
         "Without region 0, 24 groups stop until it returns or is written off, which loses nothing if the other disks are good."
     ));
@@ -37,7 +37,7 @@ fn four_replicas_in_three_regions_stop_without_the_region_that_has_two() {
 #[test]
 fn only_even_groups_on_separate_machines_bear_a_power_cut_with_a_dead_machine() {
     let bears = |cluster: ClusterFile| {
-        let it = cluster.tolerance(|_| 4);
+        let it = cluster.tolerance();
         (it.machines_down, it.power_cut_with_a_dead_machine)
     };
     let expected = [(0, false), (1, false), (1, true), (2, false), (2, true)];
@@ -45,6 +45,9 @@ fn only_even_groups_on_separate_machines_bear_a_power_cut_with_a_dead_machine() 
     let mut crowded = cluster(4, 1, 4);
     crowded.nodes[1].machine = crowded.nodes[0].machine.clone();
     assert_eq!(bears(crowded), (0, false));
-    assert!(!cluster(4, 1, 4).tolerance(|masters| masters).power_cut_with_a_dead_machine);
-    assert!(cluster(3, 2, 3).tolerance(|_| 4).regions[0].can_lose_transfers);
+    let mut few_masters = cluster(4, 1, 4);
+    few_masters.masters.truncate(3);
+    few_masters.settings.liars = 1;
+    assert_eq!(bears(few_masters), (1, false));
+    assert!(cluster(3, 2, 3).tolerance().regions[0].can_lose_transfers);
 }

@@ -8,6 +8,7 @@ mod chaos;
 mod demo;
 pub mod disk;
 mod fleet;
+mod masters;
 mod network;
 mod parted;
 mod ports;

@@ -155,7 +155,10 @@ impl Surveyor {
             let unheard = || {
                 (goal == Goal::Healed || goal >= Goal::Whole).then(|| survey.unheard_for(waited))?
             };
-            let Some(shortfall) = shortfall.or_else(unheard) else { return Ok(()) };
+            let masters = || survey.lack_of_masters(goal, gone);
+            let Some(shortfall) = shortfall.or_else(unheard).or_else(masters) else {
+                return Ok(());
+            };
             watch(&survey)?;
             if began.elapsed() >= limit {
                 bail!("after {} s, {shortfall}", patience.as_secs());

@@ -196,12 +196,19 @@ impl Node {
                         Err(meridian_cluster::Error::Io { action: "read", path, cause })
                     }
                 };
-                if let Err(error) = &followed {
+                let may_pass =
+                    matches!(followed, Err(meridian_cluster::Error::MastersNotFollowed { .. }));
+                let trouble = followed.err().map(|it| it.to_string());
+                let is_repeated = may_pass && *self.file_trouble.lock() == trouble;
+                if let Some(error) = trouble.as_ref().filter(|_| !is_repeated) {
                     tracing::error!(%error, "keeping the previous cluster file");
                     self.files_refused.fetch_add(1, Relaxed);
                 }
-                *self.file_trouble.lock() = followed.err().map(|it| it.to_string());
+                *self.file_trouble.lock() = trouble;
                 seen = Some(text);
+                if may_pass {
+                    (seen, watch) = (None, Watch::default());
+                }
             }
         }
     }
@@ -218,9 +225,9 @@ impl Node {
         }
         current.check_successor(&next)?;
         next.check_release()?;
-        self.time.follow(&current, &next).map_err(|error| meridian_cluster::Error::Faulty {
-            path: next.path.clone(),
-            problem: format!("its masters cannot be followed: {error:#}"),
+        self.time.follow(&current, &next).map_err(|error| {
+            let (path, problem) = (next.path.clone(), format!("{error:#}"));
+            meridian_cluster::Error::MastersNotFollowed { path, problem }
         })?;
         self.access.follow(&next);
         self.pass_on_revocations(next.epoch);

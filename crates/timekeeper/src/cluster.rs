@@ -1,6 +1,6 @@
 //! The one place where a cluster file becomes the options of the clock's processes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -78,8 +78,12 @@ impl RunningMaster {
 
         // A node follows the file for its master.
         let followed = (!master.is_in_node).then(|| cluster.clone());
-        let mut watch =
-            followed.map(|followed| FileWatch { name: name.clone(), followed, seen: None });
+        let mut watch = followed.map(|followed| FileWatch {
+            name: name.clone(),
+            followed,
+            seen: None,
+            trouble: None,
+        });
         let theirs = server.clone();
         let _watcher = Worker::spawn("master-file", move |bell| {
             while !bell.stopping() {
@@ -123,6 +127,7 @@ struct FileWatch {
     name: String,
     followed: ClusterFile,
     seen: Option<String>,
+    trouble: Option<String>,
 }
 
 impl FileWatch {
@@ -130,22 +135,53 @@ impl FileWatch {
     fn look(&mut self, server: &MasterServer) {
         let text = std::fs::read_to_string(&self.followed.path).ok();
         let Some(text) = text.filter(|it| self.seen.as_ref() != Some(it)) else { return };
-        if let Err(error) = self.follow(&text, server) {
-            tracing::error!("keeping the previous cluster file: {error:#}");
+        let trouble = self.follow(&text, server).err().map(|it| format!("{it:#}"));
+        if let Some(trouble) = trouble.as_ref().filter(|&it| self.trouble.as_ref() != Some(it)) {
+            tracing::error!("keeping the previous cluster file: {trouble}");
         }
-        self.seen = Some(text);
+        // It may only be early.
+        self.seen = trouble.is_none().then_some(text);
+        self.trouble = trouble;
     }
 
     fn follow(&mut self, text: &str, server: &MasterServer) -> Result<()> {
         let next = ClusterFile::parse(text, &self.followed.path)?;
         next.check_time_is_migrated(&self.name)?;
         self.followed.check_change_of_masters(&next)?;
-        if server.change(master_options(&next, next.master(&self.name)?)?)? {
+        let master = next.master(&self.name)?;
+        check_keeps_the_time(&self.followed, &next, master.region)?;
+        if server.change(master_options(&next, master)?)? {
             tracing::info!("following the changed cluster file");
         }
         self.followed = next;
         Ok(())
     }
+}
+
+/// Fails if a change of the region's separate masters would leave too few that serve, as a new one does that raises the
+/// quorum before it runs. Those in nodes have been learners first.
+pub(crate) fn check_keeps_the_time(
+    current: &ClusterFile,
+    next: &ClusterFile,
+    region: u16,
+) -> Result<()> {
+    let [before, after] = [current, next].map(|it| {
+        BTreeSet::from_iter(it.listed_masters().filter(|it| it.region == region).map(|it| &it.name))
+    });
+    if before == after || !next.active_regions().contains(&region) {
+        return Ok(());
+    }
+    let longer = if before.len() > after.len() { current } else { next };
+    let answers = ask_masters(longer)?;
+    let serves = |it: &Master| answers.get(&*it.name).is_some_and(|it| it.stage == Stage::Serving);
+    let silent = next.masters_to_ask(region).filter(|it| !serves(it)).map(|it| &*it.name);
+    ensure!(
+        next.spare_masters(region, serves).is_some()
+            || current.spare_masters(region, serves).is_none(),
+        "too few would serve. It is followed once {} does",
+        Vec::from_iter(silent).join(" or ")
+    );
+    Ok(())
 }
 
 fn heed_notes(server: &MasterServer, [release, settle]: &[PathBuf; 2], leaves: &[PathBuf]) {

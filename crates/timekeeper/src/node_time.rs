@@ -7,7 +7,9 @@ use anyhow::Result;
 use meridian_clock::Fault;
 use meridian_cluster::ClusterFile;
 
-use crate::cluster::{RunningMaster, clock_options, fault_port, master_options};
+use crate::cluster::{
+    RunningMaster, check_keeps_the_time, clock_options, fault_port, master_options,
+};
 use crate::{Clock, FaultPort, FaultTarget, MasterFiles};
 
 /// It all stops when this is dropped.
@@ -50,6 +52,7 @@ impl NodeTime {
         next.check_time_is_migrated(&self.name)?;
         current.check_change_of_masters(next)?;
         let region = next.node(&self.name)?.1.region;
+        check_keeps_the_time(current, next, region)?;
         let asking = |it: &ClusterFile| {
             (it.settings.liars, it.settings.clock_poll_ms, it.far_regions_since())
         };
@@ -68,6 +71,7 @@ impl NodeTime {
     }
 
     fn place_master(&self, cluster: &ClusterFile) -> Result<()> {
+        let cluster = &cluster.counting_learners(|it| it == self.name);
         let mut running = self.machine.master();
         match (cluster.master(&self.name).ok(), &*running) {
             (None, _) => {

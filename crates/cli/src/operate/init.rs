@@ -7,7 +7,6 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use meridian_cluster::{
     Address, ClusterFile, FILE_NAME, Master, Node, PtpDevice, Reference, Restores, Source,
-    Tolerance,
 };
 use meridian_timekeeper::cluster::allow_creation;
 use serde_json::json;
@@ -190,13 +189,6 @@ impl Processes {
     }
 }
 
-pub fn tolerance_of(cluster: &ClusterFile) -> Tolerance {
-    cluster.tolerance(|masters| {
-        let quorums = meridian_timekeeper::Quorums::new(masters, cluster.settings.liars as usize);
-        quorums.restart.max(quorums.strong)
-    })
-}
-
 pub fn run(args: Args) -> Result<()> {
     let path = args.dir.join(FILE_NAME);
     ensure!(!path.exists(), "{} exists; a new cluster needs a new folder", path.display());
@@ -250,7 +242,7 @@ pub fn run(args: Args) -> Result<()> {
              machines, add `restores` to the file's [settings]: see docs/deploy.md."
         );
     }
-    let tolerance = tolerance_of(&cluster);
+    let tolerance = cluster.tolerance();
     let report = json!({ "cluster": cluster.path, "id": cluster.id, "survives": tolerance });
     args.output.print(&report, |_| {
         format!(

@@ -1,8 +1,8 @@
 //! What `status`, `clock`, `drain` and `replace` say of the time masters.
 
-use meridian_cluster::{ClusterFile, Master};
+use meridian_cluster::{Change, ClusterFile, Master};
 use meridian_time::Span;
-use meridian_timekeeper::{MasterStatus, Quorums, Stage};
+use meridian_timekeeper::{MasterStatus, Stage};
 
 pub fn serves(answer: Option<&MasterStatus>) -> bool {
     answer.is_some_and(|it| it.stage == Stage::Serving)
@@ -37,7 +37,7 @@ pub fn lack_of_quorum(cluster: &ClusterFile, serves: impl Fn(&str) -> bool) -> O
         let asked = Vec::from_iter(cluster.masters_to_ask(region).map(|it| it.name.as_str()));
         let (serving, missing): (Vec<&str>, Vec<_>) =
             asked.iter().partition(|it| serves(it));
-        let quorum = Quorums::new(asked.len(), cluster.settings.liars as usize).time;
+        let quorum = cluster.time_quorum(region);
         (serving.len() < quorum).then(|| {
             format!(
                 "Only {} masters of region {region} serve, and its nodes need {quorum}. See why not {}, and \
@@ -48,6 +48,15 @@ pub fn lack_of_quorum(cluster: &ClusterFile, serves: impl Fn(&str) -> bool) -> O
         })
     });
     lacking.reduce(|all, next| all + "\n" + &next)
+}
+
+/// If the masters in the nodes are not where they should be.
+pub fn advise_a_move(cluster: &ClusterFile) -> Option<String> {
+    let is_due = cluster.move_of_masters(|_| true, |_| false) != Change::default();
+    is_due.then(|| {
+        "The time masters would survive more on other nodes. Once every group is in place, run `meridian move-masters`."
+            .into()
+    })
 }
 
 /// A sentence, unless there is none.

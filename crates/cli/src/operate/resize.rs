@@ -53,7 +53,7 @@ pub struct NewNode {
     #[arg(long)]
     weight: Option<u32>,
     /// The NTP server for the time master that it may run. Masters that share a server go wrong together, so give
-    /// several for several nodes. [default: as the node replaced, or the last one of its region]
+    /// several for several nodes. [default: as the node replaced, or the one that its region follows least]
     #[arg(long, value_name = "SERVER", value_delimiter = ',', value_parser = meridian_cluster::Source::ntp_server)]
     follows: Vec<meridian_cluster::Source>,
 }
@@ -150,7 +150,6 @@ pub fn add(args: AddArgs) -> Result<()> {
 pub fn replicas(args: ReplicasArgs) -> Result<()> {
     let (canvass, edits) = (args.follow.canvass()?, vec![Edit::new(REPLICAS, args.count)]);
     let change = Change { edits, ..Change::default() };
-    eprintln!("{}", super::init::tolerance_of(&canvass.newest.with(&change)?));
     args.follow.carry_out(&canvass, change)
 }
 
@@ -239,6 +238,10 @@ impl Follow {
             let (done, rest): (Vec<_>, Vec<_>) = change.retire.iter().cloned().partition(is_done);
             super::cert::revoke_drained(&cluster, &done, rest);
         }
+        if !change.edits.is_empty() || !self.no_wait {
+            eprintln!("{}", cluster.tolerance());
+        }
+        masters::advise_a_move(&cluster).filter(|_| self.no_wait).inspect(|it| eprintln!("{it}"));
         let left = masters::left_behind(&cluster, &change.retire);
         let result = json!({
             "epoch": cluster.epoch, "added": added, "retired": change.retire, "settled": !self.no_wait,

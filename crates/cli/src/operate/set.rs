@@ -7,13 +7,13 @@ use meridian_cluster::{Change, Edit, REPLICAS};
 use meridian_fleet::{Canvass, Survey};
 use serde_json::json;
 
-use super::move_masters::{move_in_steps, start_masters_for};
+use super::move_masters::{check_keeps_the_time, move_in_steps, start_masters_for};
 use crate::common::{ClusterArg, Output, Usage};
 
 const KEYS: &str = "\
 Nodes follow these at once: liars, clock_poll_ms, time_floor_s, NAME.follows (an NTP server), and where the others are.
 These count from a node's next start: commit_wait, heal_after_s, restores, trust_disks, and where it listens itself,
-which is NAME.host and NAME.port (its first). NAME.zone moves replicas: follow that with `status --wait settled`.";
+which is NAME.host and NAME.port (its first). NAME.zone moves masters and replicas: follow that with `status --wait settled`.";
 
 #[derive(clap::Args)]
 #[command(after_help = KEYS)]
@@ -41,6 +41,7 @@ pub fn run(args: Args) -> Result<()> {
             canvass = Canvass::of(&start_masters_for(&cluster, liars)?)?;
         }
         let change = Change { edits: args.edits, ..Change::default() };
+        check_keeps_the_time(&canvass.newest, &canvass.newest.with(&change)?)?;
         let missed;
         (cluster, missed) = canvass.publish(&change)?;
         eprintln!("Epoch {} {}.", cluster.epoch, change.describe());
@@ -48,7 +49,7 @@ pub fn run(args: Args) -> Result<()> {
             eprintln!("{} did not take it, and will fetch it from a peer.", missed.join(", "));
         }
         super::masters::remind_of_separate_masters(&cluster);
-        if liars.is_some() {
+        if liars.is_some() || change.edits.iter().any(Edit::moves_replicas) {
             cluster = move_in_steps(&cluster)?;
         }
     }

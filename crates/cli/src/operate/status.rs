@@ -42,11 +42,11 @@ pub struct Args {
 enum State {
     /// Every group has a leader that can commit.
     Led,
-    /// Every group has all its voters, be it with a stand-in for a node that is gone.
+    /// Every group has all its voters, be it with a stand-in for a node that is gone, and the time can do without another node.
     Healed,
     /// Every group is led, and every node serves.
     Serving,
-    /// Every replica votes, so any one node may now be stopped.
+    /// Every replica votes and enough time masters serve, so any one node may now be stopped.
     Whole,
     /// Every leader is the preferred one, unless that one is sick.
     Settled,
@@ -64,6 +64,8 @@ struct Report {
     masters_lacking: Option<String>,
     /// The masters on machines whose nodes are all retired.
     masters_left_behind: Option<String>,
+    /// If `move-masters` would move some.
+    masters_misplaced: Option<String>,
     /// Or with one that cannot commit.
     groups_without_leader: usize,
     /// The shards that take no transfers, for whatever reason, and one of their groups in words.
@@ -296,14 +298,8 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
     });
     let offsets = survey.nodes.iter().flatten().map(|it| it.clock_offset_nanos);
     let retired = cluster.nodes.iter().filter(|it| it.retired.is_some()).map(|it| it.name.clone());
-    // This host may not reach masters that the nodes do.
-    let is_unheard = |name: &str| {
-        let opinions = survey.nodes.iter().flatten().flat_map(|node| &node.masters);
-        opinions.filter(|it| it.name == name).all(|it| it.interval.is_none())
-    };
-    let masters_lacking = masters::lack_of_quorum(cluster, |name| {
-        answers.get(name).map_or_else(|| !is_unheard(name), |it| masters::serves(Some(it)))
-    });
+    let masters_lacking =
+        masters::lack_of_quorum(cluster, |name| survey.master_serves(name, &answers));
     let shut_out = survey.shut_out();
     let stopped = survey.stopped_groups();
     let replicas = survey.nodes.iter().flatten().flat_map(|node| &node.groups);
@@ -319,6 +315,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
             cluster,
             &Vec::from_iter(retired),
         )),
+        masters_misplaced: masters::advise_a_move(cluster),
         groups_without_leader: survey.groups_short_of(Goal::Led).len(),
         shards_stopped: stopped.iter().map(|&group| cluster.sharding().shards_in(group)).sum(),
         stopped_example: stopped.first().map(|&group| survey.describe(group)),
@@ -419,6 +416,7 @@ fn render(report: &Report) -> String {
     let notes = [
         &report.masters_lacking,
         &report.masters_left_behind,
+        &report.masters_misplaced,
         &offset,
         &report.healing,
         &report.waits,
