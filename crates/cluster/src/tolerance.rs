@@ -9,7 +9,7 @@ use meridian_clock::Quorums;
 use meridian_model::{NodeId, NodeInfo};
 use serde::Serialize;
 
-use crate::{ClusterFile, Master};
+use crate::{ClusterFile, Master, Node};
 
 #[derive(Debug, PartialEq, Eq, Serialize)]
 pub struct Tolerance {
@@ -72,7 +72,7 @@ impl ClusterFile {
 
     /// With just those masters serving, and if only machines that have a node are lost.
     pub fn tolerance_of_nodes(&self, serves: impl Fn(&Master) -> bool) -> Tolerance {
-        let machines = BTreeSet::from_iter(self.active_nodes().map(|it| &it.1.machine));
+        let machines = BTreeSet::from_iter(self.needed_nodes().map(|it| &it.machine));
         self.tolerance_if(serves, |it| machines.contains(&it.machine))
     }
 
@@ -126,8 +126,10 @@ impl ClusterFile {
             self.active_nodes().filter_map(|(id, it)| Some(((it.region, self.zone_of(it)?), id)));
         let zones = BTreeMap::from_iter(zones).into_iter().map(|((region, zone), id)| {
             let is_in_it = |node: &NodeId| info(node).shares_a_zone_with(info(&id));
-            let lost = self.active_nodes().filter(|it| is_in_it(&it.0));
-            let lost = BTreeSet::from_iter(lost.map(|it| &it.1.machine));
+            let lost = self
+                .needed_nodes()
+                .filter(|it| it.region == region && self.zone_of(it) == Some(zone));
+            let lost = BTreeSet::from_iter(lost.map(|it| &it.machine));
             let is_left = |it: &Master| serves(it) && !lost.contains(&it.machine);
             let stops_the_time = self.spare_masters(region, is_left).is_none();
             let stops = |it: &NodeId| is_in_it(it) || stops_the_time && info(it).region == region;
@@ -154,6 +156,10 @@ impl ClusterFile {
             unsignalled_restore: has_overlap,
             regions: regions.iter().copied().filter(|_| regions.len() > 1).map(loss_of).collect(),
         }
+    }
+
+    fn needed_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.active_nodes().map(|it| it.1).chain(self.retired_masters())
     }
 
     fn has_a_machine_in_two_regions(&self) -> bool {

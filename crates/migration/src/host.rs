@@ -11,6 +11,8 @@ use meridian_fleet::block_on;
 use meridian_model::{FORMAT, Format, NodeId};
 use meridian_node::PastFile;
 use meridian_store::{Label, OpenError, StoppedFolder};
+use meridian_time::Span;
+use meridian_timekeeper::system_time;
 use serde::Serialize;
 
 /// The cluster is down meanwhile, so a host that does not answer must not cost more.
@@ -44,7 +46,10 @@ pub fn migrate(cluster: &ClusterFile, names: &[&str]) -> Result<(Vec<Migrated>, 
     // Before the labels, after which a repeated migration would no longer look at these times.
     let old = folders.iter().filter(|it| it.2.as_ref().is_some_and(is_before_28));
     let used = old.map(|it| PastFile::new(&it.3, &cluster.id).read().time).max();
-    let (_, notes) = cluster.migrate_time(used.unwrap_or_default())?;
+    // A master's host may have no such folder, and the offset is then all that tells of the ledger's time.
+    let offset = Span::from_secs(cluster.settings.time_offset_s.into());
+    let by_offset = (offset > Span::ZERO).then(|| system_time() + offset);
+    let (_, notes) = cluster.migrate_time(used.max(by_offset).unwrap_or_default())?;
     if cluster.is_local() {
         cluster.state_restores(LocalLayout::RESTORES)?;
     }

@@ -70,12 +70,24 @@ pub fn describe_offset(offset: Span) -> Option<String> {
     })
 }
 
-/// The masters whose machines have no active node left but had one of `retired`, which an operator may take for unused.
+/// Whether it is a separate master of a region whose nodes are all retired.
+pub fn is_of_a_retired_region(cluster: &ClusterFile, master: &Master) -> bool {
+    !master.is_in_node
+        && cluster.nodes.iter().any(|it| it.region == master.region)
+        && !cluster.active_regions().contains(&master.region)
+}
+
+/// The masters whose machines or regions have no active node left but had one of `retired`, which an operator may take
+/// for unused.
 pub fn left_behind<'a>(cluster: &'a ClusterFile, retired: &[String]) -> Vec<&'a Master> {
     let is_left = |master: &&Master| {
         let nodes = || cluster.nodes.iter().filter(|it| it.machine == master.machine);
         match master.is_in_node {
             true => retired.contains(&master.name),
+            false if is_of_a_retired_region(cluster, master) => cluster
+                .nodes
+                .iter()
+                .any(|it| it.region == master.region && retired.contains(&it.name)),
             false => {
                 nodes().any(|it| retired.contains(&it.name))
                     && nodes().all(|it| it.retired.is_some())
@@ -94,7 +106,7 @@ pub fn warn_of(left: &[&Master]) -> Option<String> {
     (!left.is_empty()).then(|| {
         format!(
             "Keep these machines on, although their nodes are retired, since the cluster needs their time masters: \
-             {}. To move those, {way}.",
+             {}. To move or remove those, {way}.",
             names.join(", ")
         )
     })

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use meridian_cluster::{Change, ClusterFile, Edit, Master};
-use meridian_fleet::{Canvass, Goal, PATIENCE, Quorum, Surveyor};
+use meridian_fleet::{Canvass, Fleet, Goal, Lifetime, PATIENCE, Quorum, Surveyor, running};
 use meridian_model::NodeId;
 use meridian_timekeeper::cluster::ask_masters;
 use serde_json::json;
@@ -71,6 +71,7 @@ fn missed_masters(canvass: &Canvass) -> BTreeSet<NodeId> {
 /// The masters also leave the nodes that are `gone`, while those stay silent.
 fn take_steps(file: &ClusterFile, liars: u32, gone: &BTreeSet<NodeId>) -> Result<ClusterFile> {
     let (mut file, mut steady_since, mut moved_at) = (file.clone(), Instant::now(), Instant::now());
+    file = remove_masters_of_retired_regions(file)?;
     if file.masters.iter().all(|it| !it.is_in_node) {
         return Ok(file);
     }
@@ -165,6 +166,27 @@ pub fn check_keeps_the_time(file: &ClusterFile, next: &ClusterFile) -> Result<()
         }
         _ => Ok(()),
     }
+}
+
+/// The others would wait for those after a power cut. Separate masters take no epochs, so this is done only where all
+/// that stay run from our copy of the file.
+fn remove_masters_of_retired_regions(file: ClusterFile) -> Result<ClusterFile> {
+    let (old, staying): (Vec<_>, Vec<_>) =
+        file.masters.iter().partition(|it| masters::is_of_a_retired_region(&file, it));
+    let here = running(&file.path);
+    if old.is_empty()
+        || !staying.iter().all(|it| here.contains_key(&it.name))
+        || Surveyor::new(&file)?.survey().shortfall(Goal::Settled).is_some()
+    {
+        return Ok(file);
+    }
+    let mut fleet = Fleet::of(&std::env::current_exe()?, file.clone(), Lifetime::Detached);
+    old.iter().try_for_each(|it| fleet.stop(&it.name))?;
+    Ok(file.rewrite(|current| {
+        let mut next = current.clone();
+        next.masters.retain(|it| !masters::is_of_a_retired_region(current, it));
+        Ok(next)
+    })?)
 }
 
 /// Its masters all stop at once, and its nodes need the time until then.

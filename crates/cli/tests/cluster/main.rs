@@ -45,6 +45,7 @@ mod links;
 mod long_reads;
 mod lost_ends;
 mod marks;
+mod master_quorums;
 mod masters;
 mod measuring;
 mod memory;

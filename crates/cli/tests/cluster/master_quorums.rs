@@ -1,0 +1,196 @@
+//! Commands and waits that must leave the time masters their quorum.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use meridian_cluster::{Address, ClusterFile, LOOPBACK, LocalLayout, Master, Source};
+use meridian_fleet::{Goal, Ports, block_on};
+use meridian_time::Timestamp;
+
+use crate::chrony::Chronyds;
+use crate::harness::{Cluster, eventually, small};
+use crate::hosts::{Hosts, OPERATOR};
+use crate::masters::{await_serving, edit, power_off, tells_a_time_above};
+use crate::references::{assert_nothing_missed, log};
+
+/// Longer than a node's samples last.
+const OUTAGE: Duration = Duration::from_secs(14);
+
+/// With so many separate masters in each region. If there are none, the nodes run them.
+fn layout(nodes: u16, masters: u16) -> LocalLayout {
+    let mut layout = LocalLayout { nodes, masters, lanes: 1, ..small() };
+    (layout.shape.groups, layout.shape.settings.liars) = (Some(3), 1);
+    layout
+}
+
+fn settled(layout: &LocalLayout) -> Cluster {
+    let cluster = Cluster::start_with(layout);
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    cluster
+}
+
+fn masters(cluster: &mut Cluster) -> Vec<String> {
+    cluster.fleet.reload().unwrap();
+    cluster.fleet.cluster().masters.iter().map(|it| it.name.clone()).collect()
+}
+
+#[test]
+fn whole_waits_for_the_master_of_a_rebooted_node() {
+    let mut cluster = settled(&layout(3, 0));
+    power_off(&mut cluster, "node0");
+    cluster.fleet.start("node0").unwrap();
+    let status = cluster.run("status --wait whole --json").json();
+    assert_eq!(status["masters"][0]["serving"], true, "{status}");
+}
+
+#[test]
+fn healed_waits_until_the_time_can_do_without_another_node() {
+    let mut layout = layout(5, 0);
+    layout.shape.settings.heal_after_s = 2;
+    let mut cluster = settled(&layout);
+    cluster.fleet.kill("node0").unwrap();
+    eventually("only the master is missed", || {
+        let waited = cluster.run("status --wait healed --timeout-s 1");
+        assert!(!waited.0.status.success(), "it is called healed");
+        waited.said().contains("the time masters of node0 do not serve")
+    });
+    cluster.run("move-masters").succeeds();
+    assert_eq!(masters(&mut cluster), ["node1", "node2", "node3", "node4"]);
+    cluster.run("status --wait healed").succeeds();
+    cluster.fleet.kill("node1").unwrap();
+    sleep(OUTAGE);
+    cluster.open(2, 100);
+}
+
+#[test]
+fn a_successor_that_does_not_hear_its_source_counts_only_once_that_is_mended() {
+    let mut cluster = Cluster::create(&layout(3, 0));
+    let Some(servers) = Chronyds::start(cluster.folder(), 1, 0) else { return };
+    edit(&mut cluster, |file| {
+        for ((node, master), server) in
+            file.nodes.iter_mut().zip(&mut file.masters).zip(&servers.addresses)
+        {
+            node.source = Some(Source::Ntp(server.clone()));
+            master.source.clone_from(&node.source);
+        }
+        file.references.clear();
+    });
+    cluster.fleet.up().unwrap();
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    let (traffic, unused) = (cluster.load(35), Ports::reserve(1).unwrap());
+    cluster.fleet.kill("node2").unwrap();
+    let replace = format!("replace node2 --follows {LOOPBACK}:{}", unused.base);
+    cluster.run(&replace).fails(1, "node3 does not count yet");
+    assert_nothing_missed(traffic);
+    assert_eq!(masters(&mut cluster), ["node0", "node1", "node2"]);
+
+    cluster.run(&format!("set node3.follows={}", servers.addresses[3])).succeeds();
+    cluster.run("move-masters").succeeds();
+    assert_eq!(masters(&mut cluster), ["node0", "node1", "node3"]);
+    tells_a_time_above(&cluster, 3, Timestamp::ZERO);
+}
+
+#[test]
+fn the_successor_of_a_dead_separate_master_counts_only_once_it_serves() {
+    let mut cluster = settled(&layout(3, 3));
+    let (traffic, ports) = (cluster.load(18), Ports::reserve(2).unwrap());
+    cluster.fleet.kill("master2").unwrap();
+    let new = Master { machine: "new".into(), ..Master::on("new", 0, LOOPBACK, ports.base) };
+    edit(&mut cluster, |file| file.masters.push(new));
+    sleep(OUTAGE);
+    cluster.run("now").succeeds();
+    cluster.fleet.start("new").unwrap();
+    await_serving(&cluster, &["new"]);
+    for name in ["node0", "master0"] {
+        eventually("it follows", || {
+            log(&cluster, name).contains("following the changed cluster file")
+        });
+    }
+    assert_nothing_missed(traffic);
+}
+
+/// Five masters need three if two may lie, and four if one may.
+#[test]
+fn liars_is_not_set_to_what_the_masters_that_serve_cannot_meet() {
+    let mut cluster = settled(&small());
+    ["master0", "master1"].iter().for_each(|it| cluster.fleet.kill(it).unwrap());
+    cluster.run("set liars=1").fails(1, "that would stop the time");
+    assert_eq!(ClusterFile::load(&cluster.fleet.cluster().path).unwrap().epoch, 0);
+}
+
+const STAYING: [&str; 3] = ["master0", "master1", "master2"];
+
+/// Region 1 has the odd nodes, and the masters 3 to 5.
+fn with_a_second_region() -> Cluster {
+    let mut layout = layout(6, 3);
+    (layout.shape.regions, layout.shape.groups) = (2, Some(4));
+    Cluster::create(&layout)
+}
+
+fn assert_time_restarts(cluster: &mut Cluster) {
+    for name in ["master3", "master4", "master5"] {
+        cluster.fleet.stop(name).unwrap();
+    }
+    STAYING.iter().for_each(|it| power_off(cluster, it));
+    STAYING.iter().for_each(|it| cluster.fleet.start(it).unwrap());
+    eventually("the silence is over", || {
+        let answers = meridian_timekeeper::cluster::ask_masters(cluster.fleet.cluster()).unwrap();
+        let stage = answers.get(STAYING[0]).map(|it| it.stage);
+        assert!(
+            stage != Some(meridian_timekeeper::Stage::TooFewToRestart { region: 1 }),
+            "they wait for the retired region"
+        );
+        stage == Some(meridian_timekeeper::Stage::Serving)
+    });
+}
+
+#[test]
+fn the_time_restarts_without_the_separate_masters_of_a_retired_region() {
+    let mut cluster = with_a_second_region();
+    cluster.fleet.up().unwrap();
+    cluster.run("drain node1 node3 node5").succeeds();
+    assert_eq!(masters(&mut cluster), STAYING);
+    assert_time_restarts(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "they wait for the retired region")]
+fn known_bug_masters_on_other_hosts_do_not_hear_that_a_region_is_retired() {
+    let mut hosts = Hosts::start_from(with_a_second_region());
+    let said = hosts.run(OPERATOR, "drain node1 node3 node5").succeeds();
+    assert!(said.contains("Keep these machines on") && said.contains("master3"), "{said}");
+    assert_time_restarts(&mut hosts.cluster);
+}
+
+/// Each host's file has an address that nobody listens on for every node but its neighbours.
+#[test]
+#[should_panic(expected = "a ring has no time")]
+fn known_bug_six_nodes_in_a_ring_have_no_time() {
+    let mut hosts = Hosts::start(&layout(6, 0));
+    let unused = Ports::reserve(6).unwrap();
+    for me in 0..6 {
+        let name = format!("node{me}");
+        let mut file = hosts.file(&name);
+        for far in (2..5).map(|it| (me + it) % 6) {
+            file.nodes[usize::from(far)].peer = Address::new(LOOPBACK, unused.base + far);
+        }
+        hosts.give(&name, &file);
+    }
+    sleep(OUTAGE);
+    let options =
+        meridian_client::Options { deadline: Duration::from_secs(2), ..Default::default() };
+    let client = meridian_client::Client::new(&hosts.file(OPERATOR), options).unwrap();
+    assert!(block_on(client.now_on(0)).is_ok(), "a ring has no time");
+}
+
+#[test]
+fn a_master_on_a_host_with_no_node_keeps_an_old_offset_as_its_floor() {
+    let cluster = Cluster::create(&small());
+    let mut file = cluster.fleet.cluster().clone();
+    file.formats.clear();
+    file.settings.time_offset_s = 3_600;
+    file.save().unwrap();
+    let ledger = meridian_timekeeper::system_time() + meridian_time::Span::from_secs(3_600);
+    cluster.run("migrate --name master0").succeeds();
+    assert!(ClusterFile::load(&file.path).unwrap().time_floor() >= ledger);
+}
