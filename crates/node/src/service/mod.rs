@@ -19,9 +19,11 @@ mod door;
 mod exchange;
 mod feed;
 mod find;
+mod foreign;
 mod gate;
 mod head;
 mod history;
+mod inherited;
 mod json;
 mod ledger;
 mod long;
@@ -36,9 +38,11 @@ mod readers;
 pub mod rig;
 mod scope;
 mod session;
+mod snapshot;
 mod statement;
 mod totals;
 mod unary;
+mod visibility;
 mod wallets;
 
 use std::cell::Cell;
@@ -61,6 +65,7 @@ use gate::check_room;
 pub use json::console::ConsoleReads;
 use meters::Meters;
 use unary::Desk;
+pub use visibility::Fact;
 
 use crate::Node;
 use crate::pace::{spawn_for_callers, spawn_runtime};
@@ -143,6 +148,7 @@ pub fn start(node: &Arc<Node>, listener: std::net::TcpListener) -> anyhow::Resul
         payers_threads,
         auditors_thread: Arc::new(auditors),
     });
+    tokio::spawn(foreign::look_into_foreign_tokens(node.clone()));
     tokio::spawn(report_health(node.clone(), reporter));
     let reads = ConsoleReads(api.clone());
     let serve = move |socket, accepted| connection::serve(api.clone(), socket, accepted);
