@@ -87,7 +87,7 @@ fn a_successor_that_does_not_hear_its_source_counts_only_once_that_is_mended() {
     cluster.run(&format!("set node3.follows={}", servers.addresses[3])).succeeds();
     cluster.run("move-masters").succeeds();
     assert_eq!(masters(&mut cluster), ["node0", "node1", "node3"]);
-    tells_a_time_above(&cluster, 3, Timestamp::ZERO);
+    tells_a_time_above(&cluster, 0, Timestamp::ZERO);
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# A master that could not serve yet raised the quorum
+
+**Found by** an outside check of 0.5.0.
+
+**How it showed.** One master of three was dead. `replace` started a successor that did not hear its source, or the operator listed a separate one before starting it. Two of four then served, and all payments stopped.
+
+**The cause.** A step was checked against the list before it, and not the one after it. Stopping a master and `set liars` had the same gap: five masters need three with two liars, and four with one.
+
+**The fix.** A master in a node is [a learner first](../placing-the-masters.md#a-new-master), and every step and `set` must leave a quorum that serves. A running process follows a new list of separate masters only once enough of those serve.
+One that is restarted meanwhile takes the file as it is, so the manual now starts the successor first.
+
+**The cost.** One more epoch for each move. A learner that does not serve holds the command up for 30 s.
+
+**The tests.** `a_successor_that_does_not_hear…`, `the_successor_of_a_dead_separate_master…` and `liars_is_not_set…` in `cli/tests/cluster/master_quorums.rs`, and `models/master_moves.pml`.
