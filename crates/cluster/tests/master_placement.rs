@@ -131,7 +131,7 @@ fn no_step_counts_a_master_that_does_not_serve_or_stops_one_that_is_needed() {
 }
 
 fn random_node(rng: &mut impl Rng, index: usize, region: u16, kinds: [usize; 2]) -> Node {
-    let zone = "abcd"[..kinds[0]].as_bytes().choose(rng).map(|&it| char::from(it));
+    let zone = b"abcd"[..kinds[0]].choose(rng).map(|&it| char::from(it));
     let new = node(index, region, zone, rng.random_range(0..kinds[1]));
     // Some share a machine, which is then in one zone.
     match rng.random_ratio(1, 8) {

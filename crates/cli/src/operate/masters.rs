@@ -52,7 +52,8 @@ pub fn lack_of_quorum(cluster: &ClusterFile, serves: impl Fn(&str) -> bool) -> O
 
 /// If the masters in the nodes are not where they should be.
 pub fn advise_a_move(cluster: &ClusterFile) -> Option<String> {
-    let is_due = cluster.move_of_masters(|_| true, |_| false) != Change::default();
+    let is_due = cluster.masters.iter().any(|it| it.is_in_node)
+        && cluster.move_of_masters(|_| true, |_| false) != Change::default();
     is_due.then(|| {
         "The time masters would survive more on other nodes. Once every group is in place, run `meridian move-masters`."
             .into()

@@ -3,6 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use meridian_client::{Client, Options};
 use meridian_cluster::{Address, ClusterFile, LOOPBACK, LocalLayout, Master, Source};
 use meridian_fleet::{Goal, Ports, block_on};
 use meridian_time::Timestamp;
@@ -13,8 +14,8 @@ use crate::hosts::{Hosts, OPERATOR};
 use crate::masters::{await_serving, edit, power_off, tells_a_time_above};
 use crate::references::{assert_nothing_missed, log};
 
-/// Longer than a node's samples last.
-const OUTAGE: Duration = Duration::from_secs(14);
+/// Longer than a master's ceiling and then a node's samples last.
+const OUTAGE: Duration = Duration::from_secs(16);
 
 /// With so many separate masters in each region. If there are none, the nodes run them.
 fn layout(nodes: u16, masters: u16) -> LocalLayout {
@@ -43,8 +44,8 @@ fn whole_waits_for_the_master_of_a_rebooted_node() {
     assert_eq!(status["masters"][0]["serving"], true, "{status}");
 }
 
-#[test]
-fn healed_waits_until_the_time_can_do_without_another_node() {
+/// Five nodes and four masters. The first node is dead, and its replicas have stand-ins.
+fn healed_but_for_a_master() -> Cluster {
     let mut layout = layout(5, 0);
     layout.shape.settings.heal_after_s = 2;
     let mut cluster = settled(&layout);
@@ -54,6 +55,26 @@ fn healed_waits_until_the_time_can_do_without_another_node() {
         assert!(!waited.0.status.success(), "it is called healed");
         waited.said().contains("the time masters of node0 do not serve")
     });
+    cluster
+}
+
+fn tells_the_time(file: &ClusterFile, node: u16) -> bool {
+    let options = Options { deadline: Duration::from_secs(2), ..Options::default() };
+    block_on(Client::new(file, options).unwrap().now_on(node)).is_ok()
+}
+
+#[test]
+#[should_panic(expected = "the second loss has stopped the time")]
+fn known_bug_nothing_stands_in_for_a_dead_master_among_five_nodes() {
+    let mut cluster = healed_but_for_a_master();
+    cluster.fleet.kill("node1").unwrap();
+    sleep(OUTAGE);
+    assert!(tells_the_time(cluster.fleet.cluster(), 4), "the second loss has stopped the time");
+}
+
+#[test]
+fn healed_waits_until_the_time_can_do_without_another_node() {
+    let mut cluster = healed_but_for_a_master();
     cluster.run("move-masters").succeeds();
     assert_eq!(masters(&mut cluster), ["node1", "node2", "node3", "node4"]);
     cluster.run("status --wait healed").succeeds();
@@ -93,7 +114,7 @@ fn a_successor_that_does_not_hear_its_source_counts_only_once_that_is_mended() {
 #[test]
 fn the_successor_of_a_dead_separate_master_counts_only_once_it_serves() {
     let mut cluster = settled(&layout(3, 3));
-    let (traffic, ports) = (cluster.load(18), Ports::reserve(2).unwrap());
+    let (traffic, ports) = (cluster.load(20), Ports::reserve(2).unwrap());
     cluster.fleet.kill("master2").unwrap();
     let new = Master { machine: "new".into(), ..Master::on("new", 0, LOOPBACK, ports.base) };
     edit(&mut cluster, |file| file.masters.push(new));
@@ -107,6 +128,20 @@ fn the_successor_of_a_dead_separate_master_counts_only_once_it_serves() {
         });
     }
     assert_nothing_missed(traffic);
+}
+
+#[test]
+#[should_panic(expected = "the restart has stopped the time")]
+fn known_bug_a_restarted_master_counts_a_listed_successor_that_does_not_run() {
+    let (mut cluster, ports) = (settled(&layout(3, 3)), Ports::reserve(2).unwrap());
+    cluster.fleet.kill("master2").unwrap();
+    let new = Master { machine: "new".into(), ..Master::on("new", 0, LOOPBACK, ports.base) };
+    edit(&mut cluster, |file| file.masters.push(new));
+    eventually("it waits", || log(&cluster, "master0").contains("too few would serve"));
+    cluster.fleet.kill("master1").unwrap();
+    cluster.fleet.start("master1").unwrap();
+    sleep(OUTAGE);
+    assert!(tells_the_time(cluster.fleet.cluster(), 0), "the restart has stopped the time");
 }
 
 /// Five masters need three if two may lie, and four if one may.
@@ -177,10 +212,7 @@ fn known_bug_six_nodes_in_a_ring_have_no_time() {
         hosts.give(&name, &file);
     }
     sleep(OUTAGE);
-    let options =
-        meridian_client::Options { deadline: Duration::from_secs(2), ..Default::default() };
-    let client = meridian_client::Client::new(&hosts.file(OPERATOR), options).unwrap();
-    assert!(block_on(client.now_on(0)).is_ok(), "a ring has no time");
+    assert!(tells_the_time(&hosts.file(OPERATOR), 0), "a ring has no time");
 }
 
 #[test]
