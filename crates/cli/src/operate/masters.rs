@@ -1,8 +1,8 @@
 //! What `status`, `clock`, `drain` and `replace` say of the time masters.
 
-use meridian_cluster::{ClusterFile, Master};
+use meridian_cluster::{Change, ClusterFile, Master};
 use meridian_time::Span;
-use meridian_timekeeper::{MasterStatus, Quorums, Stage};
+use meridian_timekeeper::{MasterStatus, Stage};
 
 pub fn serves(answer: Option<&MasterStatus>) -> bool {
     answer.is_some_and(|it| it.stage == Stage::Serving)
@@ -37,7 +37,7 @@ pub fn lack_of_quorum(cluster: &ClusterFile, serves: impl Fn(&str) -> bool) -> O
         let asked = Vec::from_iter(cluster.masters_to_ask(region).map(|it| it.name.as_str()));
         let (serving, missing): (Vec<&str>, Vec<_>) =
             asked.iter().partition(|it| serves(it));
-        let quorum = Quorums::new(asked.len(), cluster.settings.liars as usize).time;
+        let quorum = cluster.time_quorum(region);
         (serving.len() < quorum).then(|| {
             format!(
                 "Only {} masters of region {region} serve, and its nodes need {quorum}. See why not {}, and \
@@ -48,6 +48,16 @@ pub fn lack_of_quorum(cluster: &ClusterFile, serves: impl Fn(&str) -> bool) -> O
         })
     });
     lacking.reduce(|all, next| all + "\n" + &next)
+}
+
+/// If the masters in the nodes are not where they should be.
+pub fn advise_a_move(cluster: &ClusterFile) -> Option<String> {
+    let is_due = cluster.masters.iter().any(|it| it.is_in_node)
+        && cluster.move_of_masters(|_| true, |_| false) != Change::default();
+    is_due.then(|| {
+        "The time masters would survive more on other nodes. Once every group is in place, run `meridian move-masters`."
+            .into()
+    })
 }
 
 /// A sentence, unless there is none.
@@ -61,12 +71,24 @@ pub fn describe_offset(offset: Span) -> Option<String> {
     })
 }
 
-/// The masters whose machines have no active node left but had one of `retired`, which an operator may take for unused.
+/// Whether it is a separate master of a region whose nodes are all retired.
+pub fn is_of_a_retired_region(cluster: &ClusterFile, master: &Master) -> bool {
+    !master.is_in_node
+        && cluster.nodes.iter().any(|it| it.region == master.region)
+        && !cluster.active_regions().contains(&master.region)
+}
+
+/// The masters whose machines or regions have no active node left but had one of `retired`, which an operator may take
+/// for unused.
 pub fn left_behind<'a>(cluster: &'a ClusterFile, retired: &[String]) -> Vec<&'a Master> {
     let is_left = |master: &&Master| {
         let nodes = || cluster.nodes.iter().filter(|it| it.machine == master.machine);
         match master.is_in_node {
             true => retired.contains(&master.name),
+            false if is_of_a_retired_region(cluster, master) => cluster
+                .nodes
+                .iter()
+                .any(|it| it.region == master.region && retired.contains(&it.name)),
             false => {
                 nodes().any(|it| retired.contains(&it.name))
                     && nodes().all(|it| it.retired.is_some())
@@ -85,7 +107,7 @@ pub fn warn_of(left: &[&Master]) -> Option<String> {
     (!left.is_empty()).then(|| {
         format!(
             "Keep these machines on, although their nodes are retired, since the cluster needs their time masters: \
-             {}. To move those, {way}.",
+             {}. To move or remove those, {way}.",
             names.join(", ")
         )
     })
