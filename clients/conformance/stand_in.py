@@ -54,9 +54,15 @@ def client_of_stand_in(
     host: str = "127.0.0.1",
     timeout_ms: int = PATIENT_MS,
     seeds: int = 1,
+    route: Callable[[str], str] = str,
+    members: Callable[[str], str] = str,
     **methods: Callable[..., Any],
 ) -> Iterator[Driver]:
-    """That client's driver. Every node that it knows is one server, which has `methods`."""
+    """That client's driver. Every node that it knows is one server, which has `methods`.
+
+    `route` gives the address to call in place of one of the server's, and `members` the one to list
+    for a node in the cluster file.
+    """
     found_cluster(folder)
     node, secrets = Node(), folder / "secrets"
     server = grpc.server(ThreadPoolExecutor(32), options=[("grpc.so_reuseport", 0)])
@@ -67,10 +73,10 @@ def client_of_stand_in(
     tls = grpc.ssl_server_credentials([identity])
 
     def listen() -> str:
-        return f"{host}:{server.add_secure_port(f'{host}:0', tls)}"
+        return route(f"{host}:{server.add_secure_port(f'{host}:0', tls)}")
 
     text = (folder / "cluster.toml").read_text()
-    node.cluster_file = re.sub(r'api = ".*"', lambda _: f'api = "{listen()}"', text)
+    node.cluster_file = re.sub(r'api = ".*"', lambda _: f'api = "{members(listen())}"', text)
     (folder / "cluster.toml").write_text(node.cluster_file)
     addresses = ",".join(listen() for _ in range(seeds))
     server.start()

@@ -8,7 +8,10 @@ import (
 	"meridian.example/meridian/clients/go/pb"
 )
 
-const triesInRegion = 2
+const (
+	triesInRegion   = 2
+	triesBeforeSeed = 2
+)
 
 type hint struct {
 	leader *node
@@ -104,6 +107,7 @@ func groupOf(members *pb.Members, wallet uint64) uint32 {
 
 // pick takes the leader, a node of its home region, or anyone. A read prefers the caller's region. Nodes that
 // were tried go last, and before them their region once it has failed twice, since it may be cut off.
+// A seed goes first once two tries have failed, since it may be the only way in.
 func (c *cluster) pick(t *tries) *node {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -117,6 +121,7 @@ func (c *cluster) pick(t *tries) *node {
 	if leader != nil && t.failures == 0 && !leader.isShunned() && (!prefersNearby || c.regions[leader] == *c.home) {
 		return leader
 	}
+	prefersSeed := len(t.tried) >= triesBeforeSeed
 	// The lowest cost wins. Each entry counts for more than all that follow it.
 	cost := func(n *node) []int {
 		region, isMember := c.regions[n]
@@ -126,7 +131,7 @@ func (c *cluster) pick(t *tries) *node {
 			inRegion += count(c.regions[tried] == region)
 		}
 		return []int{
-			count(n.isShunned()), here, inRegion / triesInRegion, count(!isMember),
+			count(n.isShunned()), here, count(isMember == prefersSeed), inRegion / triesInRegion,
 			count(prefersNearby && region != *c.home), count(n != leader), count(region != home),
 		}
 	}

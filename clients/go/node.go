@@ -3,12 +3,14 @@ package meridian
 import (
 	"context"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 
 	"meridian.example/meridian/clients/go/pb"
@@ -57,6 +59,34 @@ type link struct {
 	longReads sync.WaitGroup
 }
 
+// A notingTransport takes any byte for a sign of life. On a slow link one message may take seconds, and
+// the answer to a probe waits behind it.
+type notingTransport struct {
+	credentials.TransportCredentials
+	node *node
+}
+
+func (t notingTransport) ClientHandshake(ctx context.Context, name string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return t.TransportCredentials.ClientHandshake(ctx, name, notingConn{raw, t.node})
+}
+
+func (t notingTransport) Clone() credentials.TransportCredentials {
+	return notingTransport{t.TransportCredentials.Clone(), t.node}
+}
+
+type notingConn struct {
+	net.Conn
+	node *node
+}
+
+func (c notingConn) Read(into []byte) (int, error) {
+	count, err := c.Conn.Read(into)
+	if count > 0 {
+		c.node.heardAt.set(0)
+	}
+	return count, err
+}
+
 type greeting struct {
 	ended  chan struct{}
 	failed *failure
@@ -83,7 +113,7 @@ func (n *node) lastingLedger() (_ pb.LedgerClient, release func()) {
 
 // relink needs the node's lock.
 func (c *Client) relink(n *node) error {
-	options := append([]grpc.DialOption{grpc.WithTransportCredentials(c.transportTo(n))}, c.dialOptions...)
+	options := append([]grpc.DialOption{grpc.WithTransportCredentials(notingTransport{c.transportTo(n), n})}, c.dialOptions...)
 	conn, err := grpc.NewClient("passthrough:///"+n.address, options...)
 	if err != nil {
 		return err

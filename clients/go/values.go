@@ -76,7 +76,7 @@ type Transfer struct {
 	Legs []Leg
 	// Owner is one of the legs' wallets. If nil, it is the lowest-numbered debited one.
 	Owner *uint64
-	// Currency, unless it is empty, is what every wallet must hold.
+	// Currency, unless it is empty, is what the wallets that are not in Currencies must hold.
 	Currency string
 	// Reference is free text of up to 140 bytes.
 	Reference string

@@ -1,11 +1,11 @@
 """`if client.transfer(t): ship()` must not ship what was not paid for."""
 
 import pickle
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 
 from meridian.v1 import operations_pb2
 
-from meridian import Audit, Lookup, Outcome, Total, _operations
+from meridian import Audit, Lookup, Outcome, Total, _operations, _wire
 
 PAID, DECLINED = Outcome(9, None), Outcome(9, declined_wallet=0)
 
@@ -28,3 +28,14 @@ def test_a_hold_that_was_looked_up_is_sent_again_with_its_length_to_the_nanoseco
     assert hold.expires == timedelta(seconds=1)
     for copy in hold, pickle.loads(pickle.dumps(hold)):
         assert _operations.encode(copy) == sent
+
+
+def test_a_time_and_a_length_keep_the_nanoseconds_that_pandas_gives_them() -> None:
+    class Timestamp(datetime):
+        nanosecond = 789
+
+    class Timedelta(timedelta):
+        nanoseconds = 789
+
+    assert _wire.encode_time(Timestamp(1970, 1, 1, 0, 0, 1, 123456, UTC)) == 1_123_456_789
+    assert _operations._nanos(Timedelta(seconds=1, microseconds=123456)) == 1_123_456_789

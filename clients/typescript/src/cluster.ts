@@ -8,6 +8,7 @@ import { Node } from "./node.js";
 import { Budget, PATIENCE_MS, type Tries } from "./retry.js";
 
 const TRIES_IN_REGION = 2;
+const TRIES_BEFORE_SEED = 2;
 /** Short enough for an idle client to hear of a new node before the last old one is stopped. */
 const POLL_GAP_MS = 5000;
 
@@ -91,13 +92,15 @@ export class Cluster {
     if (leader && tries.failures === 0 && !leader.isShunned && (nearby ?? leader.region) === leader.region) {
       return leader;
     }
+    // A seed may be the only way in.
+    const prefersSeed = tries.tried.length >= TRIES_BEFORE_SEED;
     // The lowest cost wins. Each entry counts for more than all that follow it.
     const costOf = (node: Node): number[] =>
       [
         node.isShunned,
         tries.tried.filter((it) => it === node).length,
+        (node.region === undefined) !== prefersSeed,
         Math.floor(tries.tried.filter((it) => it.region === node.region).length / TRIES_IN_REGION),
-        node.region === undefined,
         nearby !== undefined && node.region !== nearby,
         node !== leader,
         node.region !== group % (this.#members?.regions ?? 1),

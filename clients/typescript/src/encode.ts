@@ -179,6 +179,9 @@ function referenceOf(text = ""): string {
 }
 
 function legsOf(legs: readonly Leg[] = [], currency?: string): Required<Leg>[] {
+  if (currency && legs.length === 0) {
+    throw malformed("`currency` is that of the legs, so it needs `legs`");
+  }
   if (legs.length > LEGS_MAX) {
     throw new Invalid("LEG_COUNT", `a transfer has 2 to ${LEGS_MAX} legs, not ${legs.length}`);
   }

@@ -167,3 +167,9 @@ test("a misspelt field of an opening, a read or the options is an error, and so 
     assert.throws(() => new Client({ addresses: ["127.0.0.1:1"], ...option }), TypeError);
   }
 });
+
+test("a capture without legs takes no currency, since nothing would check it", async (t) => {
+  const { client } = await standIn(t, confirmAll);
+  const capture = { kind: "capture", id: 2n, hold: { owner: 1n, id: 1n }, currency: "USD" };
+  await assert.rejects(client.apply(capture), /needs `legs`/);
+});

@@ -87,7 +87,7 @@ async fn keep_up(dialer: Arc<Dialer>) {
                     Some(asked) => asked,
                     None => {
                         let node = active.swap_remove(rand::random_range(0..active.len()));
-                        (node, dialer.connect(node).await.ok()?.ledger)
+                        (node, dialer.connect_or_use_seed(node).await.ok()?.ledger)
                     }
                 };
                 dialer

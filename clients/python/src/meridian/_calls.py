@@ -1,10 +1,10 @@
-"""The calls that go one by one. Each caller has one try under way, so they need no retry budget."""
+"""The calls that go one by one. Each caller backs off by itself, so they need no retry budget."""
 
 import asyncio
 import contextlib
 import random
 import time
-from collections.abc import AsyncGenerator, Callable, Iterator
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
 from google.protobuf.message import Message
@@ -18,6 +18,7 @@ from meridian._transport import Call, CallFailed
 from meridian.v1 import ledger_pb2 as ledger
 from meridian.v1 import types_pb2 as pb
 
+_Result = TypeVar("_Result")
 _Reply = TypeVar("_Reply", bound=Message)
 _Part = TypeVar(
     "_Part", ledger.StatementPart, ledger.JournalPart, ledger.AuditPart, ledger.FeedPart
@@ -56,13 +57,47 @@ async def _ask(links: Links, node: Node, method: str, request: Message, limit: f
 async def read(
     links: Links, tries: Tries, method: str, request: Message, reply: type[_Reply]
 ) -> _Reply:
-    while True:
-        node = tries.pick(links.cluster)
+    """A try that is slow is not cancelled when the next is sent, so its answer still counts."""
+    answer: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+    tasks: list[asyncio.Task[Any]] = []
+
+    async def ask(node: Node) -> TryFailed | None:
         try:
-            await links.reach(node, tries)
-            return reply.FromString(await _ask(links, node, method, request, tries.limit(PATIENCE)))
+            message = await _ask(links, node, method, request, tries.deadline - time.monotonic())
         except TryFailed as failed:
-            await _pause(tries, node, failed)
+            if failed.permanent:
+                raise failed.permanent from None
+            return failed
+        if not answer.done():
+            answer.set_result(message)
+        return None
+
+    async def keep_trying() -> None:
+        while not answer.done():
+            node = tries.pick(links.cluster)
+            try:
+                await links.reach(node, tries)
+                done, _ = await asyncio.wait([start(ask(node))], timeout=tries.limit(PATIENCE))
+                if failed := done.pop().result() if done else TryFailed.late(node):
+                    raise failed
+            except TryFailed as failure:
+                await _pause(tries, node, failure)
+
+    def pass_error_on(task: asyncio.Task[Any]) -> None:
+        if not task.cancelled() and (error := task.exception()) and not answer.done():
+            answer.set_exception(error)
+
+    def start(work: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
+        tasks.append(task := asyncio.create_task(work))
+        task.add_done_callback(pass_error_on)
+        return task
+
+    start(keep_trying())
+    try:
+        return reply.FromString(await answer)
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 async def open_wallets(

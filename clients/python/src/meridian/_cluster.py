@@ -10,6 +10,7 @@ from meridian.v1 import ledger_pb2 as ledger
 
 _WORD = (1 << 64) - 1
 _TRIES_IN_REGION = 2
+_TRIES_BEFORE_SEED = 2
 
 
 @dataclass(eq=False)
@@ -83,7 +84,8 @@ class Cluster:
         """The leader, a node of its home region, or anyone. With `nearby`, the caller's region.
 
         Nodes that were `tried` go last, and before them their region, once it has failed twice.
-        Otherwise a request would never leave nodes that are cut off together.
+        Otherwise a request would never leave nodes that are cut off together. A seed goes
+        first once two tries have failed, since it may be the only way in.
         """
         now, best = time.monotonic(), None
         in_region = Counter(node.region for node in tried) if tried else None
@@ -91,7 +93,8 @@ class Cluster:
             if node.shunned_until <= now and node not in tried[-1:]:
                 if in_region is None:
                     return node
-                failures = tried.count(node), in_region[node.region] // _TRIES_IN_REGION
+                waits = len(tried) >= _TRIES_BEFORE_SEED and node.region is not None
+                failures = tried.count(node), waits, in_region[node.region] // _TRIES_IN_REGION
                 if best is None or failures < best[0]:
                     best = failures, node
         nodes = self.active + self._seeds

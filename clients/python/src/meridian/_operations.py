@@ -57,7 +57,10 @@ class _ExactLength(timedelta):
 
 
 def _nanos(length: timedelta) -> int:
-    return length.nanos if isinstance(length, _ExactLength) else length // _MICROSECOND * 1000
+    if isinstance(length, _ExactLength):
+        return length.nanos
+    finer: int = getattr(length, "nanoseconds", 0)  # A pandas.Timedelta has them.
+    return length // _MICROSECOND * 1000 + finer
 
 
 def default_owner(legs: Mapping[int, int]) -> int | None:

@@ -124,7 +124,9 @@ def encode_time(time: int | datetime) -> int:
     if isinstance(time, datetime):
         if time.utcoffset() is None:
             raise ValueError(f"{time} has no time zone; give it one, such as datetime.UTC")
-        return (time - datetime.fromtimestamp(0, UTC)) // timedelta(microseconds=1) * 1000
+        micros = (time - datetime.fromtimestamp(0, UTC)) // timedelta(microseconds=1)
+        finer: int = getattr(time, "nanosecond", 0)  # A pandas.Timestamp has them.
+        return micros * 1000 + finer
     if isinstance(time, float):
         raise TypeError(f"a time is whole nanoseconds, as from time.time_ns(), and not {time}")
     return time

@@ -2,16 +2,22 @@
 //!
 //! A call may rightly take seconds, so its duration says nothing of the node. While it waits the
 //! node is asked for its routes, which it answers from memory, and silence on that ends the try.
-//! Each caller has one try under way and backs off, so these calls need no retry budget.
+//! A short read that is slow is also sent to another node, and the first answer counts.
+//! Each caller backs off, so these calls need no retry budget.
 
+use std::future::ready;
+use std::pin::pin;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use meridian_api::pb;
 use meridian_model::{Identity, NodeId, WalletId};
 use meridian_time::Span;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Response, Status};
 
 use super::Client;
@@ -30,6 +36,13 @@ const SICK_FOR: Duration = Duration::from_secs(10);
 pub enum Effect {
     None,
     Writes,
+}
+
+/// Who may answer a call that is meant for some node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reach {
+    ThatNode,
+    AnyNode,
 }
 
 #[derive(Default)]
@@ -67,7 +80,7 @@ pub struct Tries<'a> {
     failures: u32,
     in_doubt: bool,
     may_move: bool,
-    /// Whether a healthy node answers it at once, so that a live one which does not is left too.
+    /// Whether a healthy node answers it at once, so that another is asked too if a live one does not.
     is_short: bool,
     /// Each try begins by looking this up: see [`Client::call_after_lookup`].
     lookup: Option<Identity>,
@@ -120,36 +133,49 @@ impl<'a> Tries<'a> {
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
-        loop {
-            let node = self.pick();
-            let cause = match self.reach(node).await {
-                Ok(connection) => {
-                    match self.watch(node, &connection, call(connection.clone())).await {
-                        Ok(response) => {
-                            let is_sick =
-                                response.metadata().contains_key(meridian_api::SICK_HEADER);
-                            let peer = self.client.peer(node);
-                            *peer.sick_at.lock().expect("never poisoned") =
-                                is_sick.then(Instant::now);
-                            return Ok((node, connection, response.into_inner()));
-                        }
-                        Err(cause) => {
-                            self.in_doubt |=
-                                self.effect == Effect::Writes && !cause.rules_out_effect();
-                            cause
+        let (leave, left) = mpsc::unbounded_channel();
+        let client = self.client;
+        let late_ends = UnboundedReceiverStream::new(left).buffer_unordered(usize::MAX);
+        let mut late_ends = pin!(late_ends.filter_map(ready));
+        let tries = async {
+            loop {
+                let node = self.pick();
+                let cause = match self.reach(node).await {
+                    Ok(connection) => {
+                        let mut work = Box::pin(call(connection.clone()));
+                        match self.watch(node, &connection, &mut work).await {
+                            Ok(response) => return Ok::<_, Error>((node, connection, response)),
+                            Err(Cause::NoAnswer) if self.is_short => {
+                                let sent = leave.send(client.late_end(node, connection, work));
+                                assert!(sent.is_ok(), "the receiver outlives the tries");
+                                Cause::NoAnswer
+                            }
+                            Err(cause) => {
+                                self.in_doubt |=
+                                    self.effect == Effect::Writes && !cause.rules_out_effect();
+                                cause
+                            }
                         }
                     }
-                }
-                Err(cause) => cause,
-            };
-            let is_final = cause.is_permanent();
-            self.failed(node, cause, is_final).await?;
-        }
+                    Err(cause) => cause,
+                };
+                let is_final = cause.is_permanent();
+                self.failed(node, cause, is_final).await?;
+            }
+        };
+        let (node, connection, response) = tokio::select! {
+            biased;
+            end = tries => end?,
+            Some(end) = late_ends.next() => end?,
+        };
+        let is_sick = response.metadata().contains_key(meridian_api::SICK_HEADER);
+        *client.peer(node).sick_at.lock().expect("never poisoned") = is_sick.then(Instant::now);
+        Ok((node, connection, response.into_inner()))
     }
 
     /// All that comes before the request is sent.
     async fn reach(&self, node: NodeId) -> Result<Connection, Cause> {
-        let connected = timeout(self.patience(), self.client.connection(node));
+        let connected = timeout(self.patience(), self.client.connection(node, Reach::AnyNode));
         let Ok(Ok(connection)) = timeout_at(self.deadline, connected).await else {
             return Err(Cause::NoAnswer);
         };
@@ -253,6 +279,19 @@ impl<'a> Tries<'a> {
 }
 
 impl Client {
+    /// Goes on with a read's try beside later ones. It gives nothing if another try may yet do better.
+    async fn late_end<R>(
+        &self,
+        node: NodeId,
+        connection: Connection,
+        work: impl Future<Output = Result<Response<R>, Status>>,
+    ) -> Option<Result<(NodeId, Connection, Response<R>), Error>> {
+        match work.await.map_err(|status| Cause::of(&self.0.dialer.label(node), &status)) {
+            Ok(response) => Some(Ok((node, connection, response))),
+            Err(cause) => cause.is_permanent().then(|| Err(cause.into_error(false))),
+        }
+    }
+
     /// For a short read.
     pub(super) async fn call<R, F>(
         &self,
@@ -295,7 +334,7 @@ impl Client {
         // A slow name server must not make a node look dead to an operator.
         self.0.dialer.look_up(node).await.map_err(Error::Refused)?;
         let deadline = Instant::now() + self.0.options.deadline;
-        let connected = timeout_at(deadline, self.connection(node)).await;
+        let connected = timeout_at(deadline, self.connection(node, Reach::ThatNode)).await;
         let connection = connected.unwrap_or(Err(Cause::NoAnswer)).map_err(Error::Refused)?;
         let cause = match timeout_at(deadline, call(connection)).await {
             Ok(Ok(response)) => return Ok(response.into_inner()),
@@ -307,13 +346,15 @@ impl Client {
         Err(cause.into_error(in_doubt))
     }
 
-    async fn connection(&self, node: NodeId) -> Result<Connection, Cause> {
+    async fn connection(&self, node: NodeId, reach: Reach) -> Result<Connection, Cause> {
         let peer = self.peer(node);
         let mut held = peer.connection.lock().await;
-        match &*held {
-            Some(connection) => Ok(connection.clone()),
-            None => Ok(held.insert(self.0.dialer.connect(node).await?).clone()),
-        }
+        let connection = match (&*held, reach) {
+            (Some(it), _) if it.is_direct || reach == Reach::AnyNode => return Ok(it.clone()),
+            (_, Reach::ThatNode) => self.0.dialer.connect(node).await?,
+            (_, Reach::AnyNode) => self.0.dialer.connect_or_use_seed(node).await?,
+        };
+        Ok(held.insert(connection).clone())
     }
 
     /// The cluster file may be old, and this node retired. No call waits for the answer, but the next try has it.

@@ -147,7 +147,8 @@ impl Carrier {
             }
             cause => Event::Broke(cause),
         };
-        let mut ledger = self.dialer.connect(self.node).await.map_err(Event::Broke)?.ledger;
+        let connection = self.dialer.connect_or_use_seed(self.node).await;
+        let mut ledger = connection.map_err(Event::Broke)?.ledger;
         let stream = ledger.exchange(ReceiverStream::new(outgoing)).await;
         let mut answers = stream.map_err(failed)?.into_inner();
         self.report(Event::Opened).await;

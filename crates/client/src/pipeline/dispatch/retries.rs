@@ -50,9 +50,9 @@ impl<T> Pending<T> {
 impl<T> Dispatcher<T> {
     /// A try that was sent to `node`, perhaps not the newest, ended without an answer.
     pub(super) fn try_failed(&mut self, node: NodeId, key: Key, cause: Cause) {
-        let now = self.now;
+        let (now, mut sent_at) = (self.now, None);
         if let Some(pending) = self.table.get_mut(key) {
-            pending.doubt.failed(key, &cause);
+            sent_at = pending.doubt.failed(key, &cause);
             if overload(&cause) == Some(Overload::SlowLeader) {
                 self.outage.note_slow_leader(now, pending.destination.group);
             }
@@ -72,7 +72,7 @@ impl<T> Dispatcher<T> {
                 self.give_up(key);
             }
         } else if is_rejection(&cause) {
-            self.rejected(node, key, cause);
+            self.rejected(node, key, cause, now - sent_at.unwrap_or(now));
         } else {
             let move_now = cause.blames_node();
             self.retry(node, key, cause, move_now);
@@ -81,10 +81,10 @@ impl<T> Dispatcher<T> {
 
     /// The first rejection of any try ends the sending: where rejections are slow, there would always
     /// be a newer copy in doubt. It is passed on only if the open tries are soon ruled out too.
-    fn rejected(&mut self, node: NodeId, key: Key, cause: Cause) {
+    /// `took` is the time of this try alone, without any outage before it.
+    fn rejected(&mut self, node: NodeId, key: Key, cause: Cause, took: Span) {
         let newest = self.table.newest(key);
         let pending = self.table.get_mut(key).expect("it was just found");
-        let took = self.now + self.deadline - pending.deadline;
         if key.is_first_try() {
             self.links[usize::from(node)].rejection_took(took);
         }
@@ -92,7 +92,7 @@ impl<T> Dispatcher<T> {
             return self.retry(node, newest, cause, false);
         }
         // A leader answers older copies along with this one. A newer one may need two more of its tries.
-        let wait = if key == newest { SILENCE } else { took * 2 };
+        let wait = if key == newest || pending.doubt.is_lasting() { SILENCE } else { took * 2 };
         self.alarms.set((self.now + wait).min(pending.deadline), Alarm::Deadline, key);
         pending.last_cause = Some(Box::new(cause));
         self.table.next_try(newest);

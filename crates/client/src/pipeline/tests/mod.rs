@@ -515,6 +515,28 @@ fn a_rejection_of_any_try_is_passed_on_only_when_the_others_are_ruled_out() {
     }
 }
 
+#[test]
+fn a_rejection_after_an_outage_is_not_held_for_as_long_again() {
+    let options = Options { deadline: std::time::Duration::from_secs(60), ..Options::default() };
+    let mut world = World::with(LocalLayout::default(), options);
+    world.set_all(Mood::Failing(Failure::Unknown));
+    world.submit(world.transfer_to(0));
+    world.run(6_000, Vec::new);
+    world.set_all(Mood::Holding);
+    let holders = |world: &World| world.wires.nodes.iter().filter(|it| !it.held.is_empty()).count();
+    while holders(&world) == 0 {
+        world.run(1, Vec::new);
+    }
+    let older = world.wires.nodes.iter().position(|it| !it.held.is_empty()).unwrap();
+    while holders(&world) == 1 {
+        world.run(1, Vec::new);
+    }
+    world.set(older, Mood::Failing(Invalid::UnknownWallet { wallet: 0 }.into()));
+    let rejected_at = world.now;
+    assert!(matches!(world.result(), Err(Error::Unknown(_))));
+    assert!(world.now - rejected_at < Span::from_secs(1), "it took {}", world.now - rejected_at);
+}
+
 /// Nodes answer the copies in any order and with anything, and are killed and paused meanwhile.
 #[test]
 fn a_transfer_is_unknown_just_when_a_copy_has_not_been_ruled_out() {

@@ -19,6 +19,7 @@ import meridian.v1.LedgerOuterClass.RoutesReply;
  */
 final class Cluster {
   private static final int TRIES_IN_REGION = 2;
+  private static final int TRIES_BEFORE_SEED = 2;
 
   private record Hint(Node leader, long term) {}
 
@@ -129,13 +130,15 @@ final class Cluster {
         && (!prefersNearby || leader.region == region)) {
       return leader;
     }
+    // A seed may be the only way in.
+    boolean prefersSeed = tried.size() >= TRIES_BEFORE_SEED;
     Comparator<Node> cost =
         comparing(Node::isShunned)
             .thenComparing(node -> Collections.frequency(tried, node))
+            .thenComparing(node -> (node.region < 0) != prefersSeed)
             .thenComparing(
                 node ->
                     tried.stream().filter(it -> it.region == node.region).count() / TRIES_IN_REGION)
-            .thenComparing(node -> node.region < 0)
             .thenComparing(node -> prefersNearby && node.region != region)
             .thenComparing(node -> node != leader)
             .thenComparing(node -> node.region != group % members.getRegions());

@@ -210,7 +210,7 @@ final class Links {
       long limitNanos,
       Consumer<R> each,
       Consumer<Failure> ended) {
-    var options = CallOptions.DEFAULT;
+    var options = CallOptions.DEFAULT.withStreamTracerFactory(node.noting);
     var call =
         node.channel.newCall(
             method,

@@ -1,14 +1,17 @@
 package meridian.client;
 
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
+import io.grpc.ClientStreamTracer.StreamInfo;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** What is known of one node. Only the client's own thread touches it. */
+/** What is known of one node. Only the client's own thread touches it, but for one field. */
 final class Node {
   final String address;
 
@@ -28,9 +31,29 @@ final class Node {
 
   final Room room = new Room();
   boolean isWatched;
-  long heardAt = System.nanoTime();
+
+  /** The transport's threads set this too. */
+  volatile long heardAt = System.nanoTime();
+
   long roundTripNanos;
   private long shunnedUntil = System.nanoTime();
+
+  /**
+   * Takes any byte of an answer for a sign of life. On a slow link one message may take seconds,
+   * and the answer to a probe waits behind it.
+   */
+  final ClientStreamTracer.Factory noting =
+      new ClientStreamTracer.Factory() {
+        @Override
+        public ClientStreamTracer newClientStreamTracer(StreamInfo info, Metadata headers) {
+          return new ClientStreamTracer() {
+            @Override
+            public void inboundWireSize(long bytes) {
+              heardAt = System.nanoTime();
+            }
+          };
+        }
+      };
 
   Node(String address) {
     this.address = address;

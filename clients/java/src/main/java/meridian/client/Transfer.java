@@ -12,7 +12,7 @@ import meridian.v1.Types;
  * @param id chosen and saved before the transfer is sent
  * @param legs on 2 to 1,000 different wallets, summing to zero
  * @param owner one of the legs' wallets
- * @param currency what every wallet must hold, unless it is empty
+ * @param currency what the wallets of legs that name none must hold, unless it is empty
  * @param reference free text of up to 140 bytes
  * @param labels its keys and metadata
  */

@@ -1,5 +1,7 @@
 //! How to reach each node: its address, TLS and the token. Nothing connects until it is needed.
 
+mod seeds;
+
 use std::net::SocketAddr;
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::Duration;
@@ -14,6 +16,7 @@ use tonic::transport::{Channel, ClientTlsConfig, Endpoint, Uri};
 
 use crate::keyring::Keyring;
 use crate::{Cause, SetupError};
+use seeds::Seeds;
 
 pub type Ledger = pb::ledger_client::LedgerClient<InterceptedService<Channel, Keyring>>;
 pub type Admin = pb::admin_client::AdminClient<InterceptedService<Channel, Keyring>>;
@@ -35,6 +38,7 @@ pub struct Credentials {
 pub struct Dialer {
     cluster_id: String,
     known: RwLock<Known>,
+    seeds: Seeds,
     pub keyring: Keyring,
     /// See [`ApiVerifier::of_no_authority`].
     pub is_joining: bool,
@@ -69,6 +73,8 @@ impl Target {
 pub struct Connection {
     pub ledger: Ledger,
     pub admin: Admin,
+    /// Otherwise it was made through a seed, and may lead to any node.
+    pub is_direct: bool,
 }
 
 impl Dialer {
@@ -83,7 +89,13 @@ impl Dialer {
             revoked: revoked.collect(),
             members: None,
         };
-        Self { cluster_id: cluster.id.clone(), known: known.into(), keyring, is_joining: false }
+        Self {
+            cluster_id: cluster.id.clone(),
+            known: known.into(),
+            seeds: Seeds::default(),
+            keyring,
+            is_joining: false,
+        }
     }
 
     /// For nodes of which only the addresses are known.
@@ -102,6 +114,7 @@ impl Dialer {
         Ok(Self {
             cluster_id: String::new(),
             known: known.into(),
+            seeds: Seeds::default(),
             keyring: Keyring::fixed(credentials)?,
             is_joining: false,
         })
@@ -205,14 +218,28 @@ impl Dialer {
     }
 
     async fn connect_to(&self, node: NodeId, name: &str) -> Result<Connection, Cause> {
-        let Target { label, address, .. } = &*self.target(node);
+        self.connect_at(&self.target(node), self.look_up(node).await?, node, name).await
+    }
+
+    /// `addresses` are those of `target`, which stands for `node`.
+    async fn connect_at(
+        &self,
+        Target { label, address, .. }: &Target,
+        addresses: Vec<SocketAddr>,
+        node: NodeId,
+        name: &str,
+    ) -> Result<Connection, Cause> {
         let origin = format!("{}://{address}", self.keyring.scheme()).parse();
         let origin = &origin.map_err(|error| Cause::broken(label, &error))?;
-        let (addresses, tls) = (self.look_up(node).await?, self.tls_for(node, name).await?);
+        let tls = self.tls_for(node, name).await?;
         let tries = addresses.into_iter().map(|at| Box::pin(self.open(at, origin, tls.clone())));
         let (channel, _) = select_ok(tries).await.map_err(|error| Cause::broken(label, &error))?;
         let service = InterceptedService::new(channel, self.keyring.clone());
-        Ok(Connection { ledger: Ledger::new(service.clone()), admin: Admin::new(service) })
+        Ok(Connection {
+            ledger: Ledger::new(service.clone()),
+            admin: Admin::new(service),
+            is_direct: true,
+        })
     }
 
     async fn open(
