@@ -7,11 +7,12 @@ use meridian_api::{failure_of, pb, status_of};
 use meridian_engine::feed::{Feed, in_pages};
 use meridian_model::feed::{Event, History, Kind, Query};
 use meridian_model::limits::{JOURNAL_ROW_BYTES, PAGE_ROWS, merged_page_rows};
-use meridian_model::{Failure, Invalid, Position, ReadAt, Refusal};
-use meridian_time::Span;
+use meridian_model::{Failure, Invalid, Position, ReadAt, Refusal, Reply, Request};
+use meridian_time::{Span, Timestamp};
 use tokio::time::Instant;
 use tonic::Status;
 
+use super::ledger::failure;
 use super::long::{LongRead, LongReads, Out, Parts};
 use super::meters::Caller;
 
@@ -61,12 +62,18 @@ async fn serve(
     out: Out<pb::FeedPart>,
 ) -> Result<(), Status> {
     let groups = read.sharding.groups;
-    let limit = merged_page_rows(query.partition.groups(groups).count() as u32);
+    let own_groups = query.partition.groups(groups).count() as u32;
+    let limit = merged_page_rows(own_groups);
     let (mut feed, mut period) = (Feed::new(query, groups, limit), PERIOD);
     let (mut charge, mut rows) = (caller.place.charge(0), 0);
     while !feed.is_finished() {
         let began = Instant::now();
-        let pages = feed.begin_round(caller.earliest().map_err(status_of)? - LAG);
+        // Each group checks the time of its page. With none, another machine's clock must.
+        let now = match own_groups {
+            0 => witnessed_time(&read).await?,
+            _ => caller.earliest().map_err(status_of)?,
+        };
+        let pages = feed.begin_round(now - LAG);
         read.at = feed.at();
         let read = &read;
         let pages = stream::iter(pages).map(|(group, scan)| async move {
@@ -89,6 +96,13 @@ async fn serve(
         }
     }
     out.send(pb::FeedPart { end: Some(pb::End { rows }), ..Default::default() }).await
+}
+
+async fn witnessed_time(read: &LongRead) -> Result<Timestamp, Status> {
+    match read.ask(Request::Now).await {
+        Reply::Now(now) => Ok(now.earliest),
+        other => Err(failure(other)),
+    }
 }
 
 /// A page's timestamp is this node's choice, so one that other clocks call far ahead is no fault of the request.
