@@ -71,14 +71,25 @@ pub fn with_cluster_tip(mut error: clap::Error) -> clap::Error {
 
 impl ClusterArg {
     pub fn load(&self) -> anyhow::Result<ClusterFile> {
-        let words = self.cluster.to_str().filter(|_| !self.cluster.exists());
-        match words.and_then(|it| it.split(',').map(|it| it.trim().parse().ok()).collect()) {
-            Some::<Vec<Address>>(addresses) => self.fetch(&addresses),
-            None => Ok(ClusterFile::load(&self.cluster)?),
+        self.load_within(DISCOVERY_WAIT)
+    }
+
+    /// `wait` is how long the nodes are asked for it, if addresses were given.
+    pub fn load_within(&self, wait: Duration) -> anyhow::Result<ClusterFile> {
+        match &self.addresses()[..] {
+            [] => Ok(ClusterFile::load(&self.cluster)?),
+            addresses => self.fetch(addresses, wait),
         }
     }
 
-    fn fetch(&self, addresses: &[Address]) -> anyhow::Result<ClusterFile> {
+    /// There are none if a file was given.
+    pub fn addresses(&self) -> Vec<Address> {
+        let words = self.cluster.to_str().filter(|_| !self.cluster.exists());
+        let all = words.and_then(|it| it.split(',').map(|it| it.trim().parse().ok()).collect());
+        all.unwrap_or_default()
+    }
+
+    fn fetch(&self, addresses: &[Address], wait: Duration) -> anyhow::Result<ClusterFile> {
         let credentials = match (&self.ca, std::env::var(TOKEN_VARIABLE)) {
             (Some(path), Ok(token)) => {
                 let ca_pem = std::fs::read_to_string(path);
@@ -88,7 +99,7 @@ impl ClusterArg {
             (None, Err(_)) => None,
             _ => anyhow::bail!(Usage(format!("an address takes both --ca and {TOKEN_VARIABLE}"))),
         };
-        let found = meridian_client::discover(addresses, credentials.as_ref(), DISCOVERY_WAIT);
+        let found = meridian_client::discover(addresses, credentials.as_ref(), wait);
         // The caller may be in a runtime already.
         let found = std::thread::scope(|it| it.spawn(|| meridian_fleet::block_on(found)).join());
         let found = found.expect("it does not panic").with_context(|| match credentials {

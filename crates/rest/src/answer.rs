@@ -100,6 +100,15 @@ impl Answer {
         Self::new(Class::Confirmed, body)
     }
 
+    pub(crate) fn of_confirmation(message: &Message, encoded: &[u8]) -> Self {
+        let mut answer = Self::of_read(message, encoded);
+        answer.body.pop();
+        key("status", &mut answer.body);
+        json(Class::Confirmed.describe().0, &mut answer.body);
+        answer.body.push(b'}');
+        answer
+    }
+
     pub(crate) fn of_write(reply: pb::TransferReply) -> Self {
         match reply.result {
             Some(pb::transfer_reply::Result::Outcome(outcome)) => {

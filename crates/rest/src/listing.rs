@@ -53,8 +53,8 @@ impl Listing {
             let rest = part.fields.iter().filter(|it| !it.is_list).filter(is_set);
             rest.for_each(|field| member(field, encoded, &mut out));
             out.extend(b"}\n");
-        } else if out.is_empty() && !self.is_lines {
-            // It shows a caller and its proxies that the node is at work.
+        } else if out.is_empty() {
+            // It shows a caller and its proxies that the node is at work. JSON may have it before any value.
             out.push(b' ');
         }
         out

@@ -148,6 +148,10 @@ impl Schemas {
         }
         if !is_write {
             let reply = self.message(&route.method.reply, Way::Out);
+            if route.confirms() {
+                let schema = &mut self.0[&route.method.reply.name];
+                schema["properties"]["status"] = status_among(&[Class::Confirmed]);
+            }
             let lines = json!({ "schema": described(reply.clone(), LINES) });
             let content = match route.reply {
                 Reply::Feed => json!({ JSON_LINES: lines }),

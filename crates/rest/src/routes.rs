@@ -232,8 +232,14 @@ impl Route {
             Reply::Write => {
                 Answer::of_write(pb::TransferReply::decode(encoded).expect("the node encoded it"))
             }
+            _ if self.confirms() => Answer::of_confirmation(&self.method.reply, encoded),
             _ => Answer::of_read(&self.method.reply, encoded),
         }
+    }
+
+    /// Whether it is a write that has no outcome, and so is confirmed or fails.
+    pub(crate) fn confirms(&self) -> bool {
+        ["/OpenWallets", "/AdvanceClock"].iter().any(|name| self.call.ends_with(name))
     }
 
     /// `accept` is that header of the request.

@@ -228,7 +228,9 @@ fn a_long_answer_can_be_parsed_only_when_it_is_whole() {
         let cut = [object.clone(), whole.cut_short(Failure::Unknown.into())].concat();
         assert!(object.is_empty() || serde_json::from_slice::<Value>(&cut).is_err());
         object.extend(whole.add(&part));
-        rows.extend(lines.add(&part));
+        let added = lines.add(&part);
+        assert!(!added.is_empty(), "a sign of life must reach a proxy");
+        rows.extend(added);
     }
     let object: Value = serde_json::from_slice(&object).unwrap();
     assert_eq!(object["balances"][1]["opening_balances"], json!(["-3", "0"]));

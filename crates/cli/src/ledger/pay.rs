@@ -43,7 +43,7 @@ fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {
 #[derive(clap::Args)]
 struct DefaultCurrency {
     /// The currency of the legs that name none. Their wallets must hold it.
-    #[arg(long)]
+    #[arg(long, requires = "legs")]
     currency: Option<Currency>,
 }
 

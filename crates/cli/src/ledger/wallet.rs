@@ -2,8 +2,11 @@
 
 use std::fmt;
 
+use anyhow::Context;
 use meridian_client::Role;
-use meridian_model::{Amendment, Kind, NamedWallet, OpenHold, WalletId, WalletState, WalletStatus};
+use meridian_model::{
+    Amendment, Kind, NamedWallet, OpenHold, ReadAt, WalletId, WalletState, WalletStatus,
+};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
@@ -74,8 +77,26 @@ enum Freeze {
     All,
 }
 
+impl Freeze {
+    /// The status of a wallet that has this freeze, and keeps any that it has in `present`.
+    fn added_to(self, present: WalletStatus) -> WalletStatus {
+        use WalletStatus::{CreditsFrozen, DebitsFrozen, Frozen};
+        match (self, present) {
+            (Self::All, _)
+            | (Self::Debits, CreditsFrozen | Frozen)
+            | (Self::Credits, DebitsFrozen | Frozen) => Frozen,
+            (Self::Debits, _) => DebitsFrozen,
+            (Self::Credits, _) => CreditsFrozen,
+        }
+    }
+}
+
+const LIMITS: [&str; 3] = ["overdraft", "max_balance", "debit_limit"];
+
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("amendment").required(true))]
+#[command(group = clap::ArgGroup::new("amendment"))]
+#[command(group = clap::ArgGroup::new("any").required(true).multiple(true))]
+#[command(mut_group("any", |it| it.args(LIMITS).args(["freeze", "unfreeze"])))]
 struct Set {
     /// How far below zero it may go. A limit below what it owes blocks further debits.
     #[arg(long, value_name = "AMOUNT", group = "amendment", allow_negative_numbers = true)]
@@ -86,11 +107,11 @@ struct Set {
     /// Decline the debits and holds that would pass this in a rolling window, such as 50000/24h. `none` removes the limit.
     #[arg(long, value_name = "AMOUNT/WINDOW", group = "amendment", value_parser = parse_debit_limit)]
     debit_limit: Option<Amendment>,
-    /// Decline its debits, its credits or both. Voids and privileged postings still pass.
+    /// Decline its debits, its credits or both, beside any freeze that it has. Voids and privileged postings still pass.
     #[arg(long, group = "amendment", ignore_case = true)]
     freeze: Option<Freeze>,
-    /// End a freeze.
-    #[arg(long, group = "amendment")]
+    /// End every freeze. With --freeze, put that one in their place.
+    #[arg(long, conflicts_with_all = LIMITS)]
     unfreeze: bool,
     #[command(flatten)]
     change: Change,
@@ -100,12 +121,29 @@ impl Set {
     async fn run(self, session: &Session) -> anyhow::Result<()> {
         let amendment = match (self.overdraft, self.freeze) {
             (Some(limit), _) => Amendment::OverdraftLimit(limit),
-            (_, Some(Freeze::Debits)) => Amendment::Status(WalletStatus::DebitsFrozen),
-            (_, Some(Freeze::Credits)) => Amendment::Status(WalletStatus::CreditsFrozen),
-            (_, Some(Freeze::All)) => Amendment::Status(WalletStatus::Frozen),
+            (_, Some(freeze)) => Amendment::Status(self.status_with(freeze, session).await?),
             (None, None) => Amendment::Status(WalletStatus::Open),
         };
         self.change.send(session, self.max_balance.or(self.debit_limit).unwrap_or(amendment)).await
+    }
+
+    /// The API sets a whole status, so one side is frozen without thawing the other only by reading it first.
+    async fn status_with(&self, freeze: Freeze, session: &Session) -> anyhow::Result<WalletStatus> {
+        if self.unfreeze || matches!(freeze, Freeze::All) {
+            return Ok(freeze.added_to(WalletStatus::Open));
+        }
+        let ((client, _), wallet) = (session.connect(Role::Registrar)?, self.change.wallet);
+        let present = async {
+            // The same id must have the same content, whatever has changed since.
+            match self.change.write.recorded(&client, wallet).await? {
+                Some(Kind::Amend { amendment: Amendment::Status(sent), .. }) => Ok(sent),
+                _ => Ok(client.wallets(&[wallet], ReadAt::Strong).await?.wallets[0].status),
+            }
+        };
+        let present = session.explain(present.await).context(
+            "cannot read the wallet's freezes. `--freeze all` needs no read, nor does --freeze with --unfreeze",
+        )?;
+        Ok(freeze.added_to(present))
     }
 }
 

@@ -18,7 +18,7 @@ const PROTOCOLS: [(&str, &str); 3] =
     [("http", "--http1.1"), ("https", "--http1.1"), ("https", "--http2")];
 
 #[derive(Clone)]
-struct Caller<'a> {
+pub struct Caller<'a> {
     cluster: &'a Cluster,
     protocol: (&'static str, &'static str),
     token: String,
@@ -26,16 +26,16 @@ struct Caller<'a> {
 }
 
 impl<'a> Caller<'a> {
-    fn all(cluster: &'a Cluster) -> [Self; 3] {
+    pub fn all(cluster: &'a Cluster) -> [Self; 3] {
         let token = token(cluster, Role::Operator);
         PROTOCOLS.map(|protocol| Self { cluster, protocol, token: token.clone(), node: 0 })
     }
 
-    fn with_token(&self, token: &str) -> Self {
+    pub fn with_token(&self, token: &str) -> Self {
         Self { token: token.into(), ..self.clone() }
     }
 
-    fn curl(&self, target: &str) -> Command {
+    pub fn curl(&self, target: &str) -> Command {
         let (scheme, flag) = self.protocol;
         let address = &self.cluster.fleet.cluster().nodes[self.node].api;
         let mut curl = Command::new("curl");
@@ -55,7 +55,7 @@ impl<'a> Caller<'a> {
     }
 
     /// The code is 0 if no answer came.
-    fn try_once(&self, target: &str, body: Option<&str>, flags: &[&str]) -> (u16, String) {
+    pub fn try_once(&self, target: &str, body: Option<&str>, flags: &[&str]) -> (u16, String) {
         let mut curl = self.curl(target);
         curl.args(["--write-out", "%{http_code}"]).args(flags);
         if body.is_some() {
@@ -78,24 +78,24 @@ impl<'a> Caller<'a> {
     }
 
     #[track_caller]
-    fn get(&self, target: &str) -> Value {
+    pub fn get(&self, target: &str) -> Value {
         let (code, text) = self.text(target, None, &[]);
         assert_eq!(code, 200, "{text}");
         text.parse().unwrap()
     }
 
-    fn post(&self, target: &str, body: &Value) -> (u16, Value) {
+    pub fn post(&self, target: &str, body: &Value) -> (u16, Value) {
         let (code, text) = self.text(target, Some(&body.to_string()), &[]);
         (code, text.parse().unwrap_or_else(|_| panic!("{code} {text}")))
     }
 }
 
-fn legs(from: u64, to: u64, amount: i64) -> Value {
+pub fn legs(from: u64, to: u64, amount: i64) -> Value {
     let leg = |wallet: u64, change: i64| json!({ "wallet": wallet.to_string(), "change": change.to_string() });
     json!([leg(from, -amount), leg(to, amount)])
 }
 
-fn verdict((code, body): (u16, Value)) -> String {
+pub fn verdict((code, body): (u16, Value)) -> String {
     let detail = ["reason", "kind"].iter().find_map(|it| body[it].as_str()).unwrap_or_default();
     format!("{code} {} {detail}", body["status"].as_str().unwrap()).trim_end().into()
 }

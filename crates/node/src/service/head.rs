@@ -28,6 +28,7 @@ struct JsonHead {
     content_type: Option<String>,
     accept: Option<String>,
     timeout: Option<String>,
+    expect: Option<String>,
 }
 
 impl meridian_http2::Head for Head {
@@ -49,6 +50,7 @@ impl meridian_http2::Head for Head {
                 self.keep(|it| &mut it.content_type, value);
             }
             b"accept" => self.keep(|it| &mut it.accept, value),
+            b"expect" => self.keep(|it| &mut it.expect, value),
             _ if name == TIMEOUT_HEADER.as_bytes() => self.keep(|it| &mut it.timeout, value),
             _ => {}
         }
@@ -75,6 +77,12 @@ impl Head {
 
     pub fn timeout(&self) -> Option<&str> {
         self.for_json.as_ref()?.timeout.as_deref()
+    }
+
+    /// Whether the caller holds its body back until it is told to go on.
+    pub fn expects_continue(&self) -> bool {
+        let expect = self.for_json.as_ref().and_then(|it| it.expect.as_deref());
+        expect.is_some_and(|it| it.eq_ignore_ascii_case("100-continue"))
     }
 
     /// The path with its query.

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use futures_util::TryStreamExt;
 use http_body_util::{BodyExt, Either, Full, StreamBody};
-use hyper::body::{Frame, Incoming};
+use hyper::body::{Body as _, Frame, Incoming};
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use meridian_http2::Head as _;
 use meridian_rest::Answer;
 
+use super::body::{discard, home};
 use super::{Body, Call, whole};
 use crate::port::{Connection, exposes_token};
 use crate::service::gate::Gate;
@@ -39,6 +40,8 @@ pub async fn serve(gate: Arc<Gate>, socket: Connection, is_encrypted: bool) -> a
     });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).max_buf_size(BUFFER_BYTES);
+    // A caller that has finished sending, as `nc -N` does, still wants its answer.
+    http.half_close(true);
     Ok(http.serve_connection(TokioIo::new(socket), service).await?)
 }
 
@@ -51,10 +54,16 @@ async fn answer(gate: &Arc<Gate>, request: Request<Incoming>) -> Response<Body> 
         // It goes on at its own thread.
         tokio::task::yield_now().await;
     }
-    match call {
-        Ok(call) => call.answer(request.into_body().into_data_stream()).await,
+    let mut body = request.into_body();
+    let response = match call {
+        Ok(call) => call.answer((&mut body).into_data_stream()).await,
         Err(response) => *response,
+    };
+    if !response.status().is_success() && !body.is_end_stream() {
+        // To close with bytes unread would reset the connection, and the caller would lose the answer.
+        home(&gate.place).spawn(discard(body.into_data_stream()));
     }
+    response
 }
 
 fn head_of(request: &Request<Incoming>) -> Head {

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use hyper::Response;
-use hyper::header::CONTENT_LENGTH;
+use hyper::header::{CONTENT_LENGTH, HeaderMap};
+use hyper::{Response, StatusCode};
 use meridian_http2::StreamId;
-use meridian_model::limits::MESSAGE_TIME;
-use tokio::runtime::Handle;
 
+use super::body::{discard, home};
 use super::{Body, Call};
 use crate::service::gate::Gate;
 use crate::service::head::Head;
@@ -22,6 +21,9 @@ const TASK_BYTES: usize = 4 << 10;
 pub fn begin(gate: &Arc<Gate>, session: &Arc<Session>, id: StreamId, head: &Head) {
     let (mut incoming, outgoing) = (Incoming(session.clone(), id), Outgoing(session.clone(), id));
     let (call, has_no_body) = (Call::admit(gate, head), head.method() == "HEAD");
+    if call.is_ok() && head.expects_continue() {
+        outgoing.send_headers(Some(StatusCode::CONTINUE), &HeaderMap::new(), false);
+    }
     let charge = gate.place.charge(TASK_BYTES);
     let serve = async move {
         let mut body = stream::poll_fn(move |context| incoming.poll_piece(context));
@@ -40,11 +42,10 @@ pub fn begin(gate: &Arc<Gate>, session: &Arc<Session>, id: StreamId, head: &Head
         // An answer that is unfinished resets its stream.
         drop(outgoing);
         // A caller that is still sending would otherwise be reset too, and curl then drops the answer.
-        let rest = async { while let Some(Ok(_)) = body.next().await {} };
-        let _ = tokio::time::timeout(MESSAGE_TIME, rest).await;
+        discard(body).await;
         drop(charge);
     };
-    gate.place.home().cloned().unwrap_or_else(Handle::current).spawn(serve);
+    home(&gate.place).spawn(serve);
 }
 
 async fn send(response: Response<Body>, outgoing: &Outgoing, has_no_body: bool) -> Option<()> {

@@ -1,6 +1,7 @@
 //! Calls in JSON, over HTTP/1.1 or HTTP/2. [`meridian_rest`] translates each into a call of gRPC, which
 //! passes the same [`Gate`] and takes the same way as any other. So tokens, limits and batches are shared.
 
+mod body;
 pub mod console;
 pub mod http1;
 pub mod http2;

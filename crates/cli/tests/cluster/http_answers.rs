@@ -1,0 +1,163 @@
+//! A caller over HTTP gets an answer that it can act on, however it sends.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::process::Stdio;
+use std::time::Duration;
+
+use meridian_cluster::Role;
+use meridian_fleet::PATIENCE;
+use serde_json::{Value, json};
+
+use crate::access::token;
+use crate::harness::{Cluster, nanos, small};
+use crate::http::{Caller, legs, verdict};
+
+fn connect(cluster: &Cluster) -> TcpStream {
+    let socket = TcpStream::connect(cluster.fleet.cluster().nodes[0].api.to_string()).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket
+}
+
+/// `more` is further lines of the head.
+fn posting(token: &str, more: &str, body: &str) -> String {
+    let head = format!("Authorization: Bearer {token}\r\nContent-Type: application/json\r\n{more}");
+    format!("POST /v1/transfers HTTP/1.1\r\n{head}Content-Length: {}\r\n\r\n{body}", body.len())
+}
+
+fn payment(id: u64) -> String {
+    json!({ "id": id, "legs": legs(1, 2, 1) }).to_string()
+}
+
+/// The `status` in the next answer.
+fn status(socket: &TcpStream) -> Value {
+    let mut socket = BufReader::new(socket);
+    let head = (&mut socket).lines().map(Result::unwrap).take_while(|it| !it.is_empty());
+    let length = head.filter_map(|it| it.strip_prefix("content-length: ")?.parse().ok()).last();
+    let body = socket.take(length.expect("no answer came"));
+    serde_json::from_reader::<_, Value>(body).unwrap()["status"].clone()
+}
+
+#[test]
+fn an_opening_says_that_it_is_confirmed() {
+    let cluster = Cluster::start();
+    let [caller, ..] = Caller::all(&cluster);
+    for which in ["wallets", "names"] {
+        let opening = json!({ which: ["11", "12"], "currency": "EUR" });
+        assert_eq!(verdict(caller.post("/v1/wallets", &opening)), "200 confirmed");
+    }
+    let schemas = &caller.get("/v1/openapi.json")["components"]["schemas"];
+    assert_eq!(schemas["OpenWalletsReply"]["properties"]["status"]["enum"], json!(["confirmed"]));
+}
+
+#[test]
+fn a_caller_that_sends_all_before_it_reads_is_told_why_its_body_was_not_read() {
+    let (cluster, body) = (Cluster::start(), " ".repeat(20 << 20));
+    for (role, expected) in [(Role::Payer, "invalid"), (Role::Auditor, "denied")] {
+        let mut socket = connect(&cluster);
+        socket.write_all(posting(&token(&cluster, role), "", &body).as_bytes()).unwrap();
+        assert_eq!(status(&socket), expected);
+    }
+}
+
+#[test]
+fn a_caller_that_closes_its_sending_side_is_answered() {
+    let cluster = Cluster::start();
+    cluster.open(2, 100);
+    for id in 0..10 {
+        let mut socket = connect(&cluster);
+        let request = posting(&token(&cluster, Role::Payer), "", &payment(id));
+        socket.write_all(request.as_bytes()).unwrap();
+        socket.shutdown(Shutdown::Write).unwrap();
+        assert!(status(&socket).is_string());
+    }
+}
+
+#[test]
+fn a_caller_that_expects_it_is_told_to_continue() {
+    let cluster = Cluster::start();
+    cluster.open(2, 100);
+    for caller in Caller::all(&cluster) {
+        let mut curl = caller.curl("/v1/transfers");
+        curl.args(["--include", "--header", "Expect: 100-continue", "--json", &payment(1)]);
+        let said = String::from_utf8(curl.stdin(Stdio::null()).output().unwrap().stdout).unwrap();
+        assert_eq!(said.split_whitespace().nth(1), Some("100"), "{said}");
+        assert!(said.contains(r#""status":"#), "{said}");
+    }
+}
+
+#[test]
+fn a_partition_without_groups_has_no_watermark_ahead_of_true_time() {
+    let mut layout = small();
+    layout.shape.groups = Some(3);
+    let cluster = Cluster::start_with(&layout);
+    let [caller, ..] = Caller::all(&cluster);
+    for _ in 0..8 {
+        caller.get("/v1/now");
+        // A node soon finds out that its clock has jumped, so several feeds share that moment.
+        let feeds = [(); 4].map(|()| {
+            let mut curl = caller.curl("/v1/feed?partition=3&partitions=4");
+            let mut curl = curl.args(["--max-time", "3"]).spawn().unwrap();
+            let mut lines = BufReader::new(curl.stdout.take().unwrap()).lines();
+            lines.next();
+            (lines, curl)
+        });
+        cluster.run("fault node0 jump 20s").succeeds();
+        for (lines, mut curl) in feeds {
+            let events = lines.filter_map(|it| it.unwrap().parse::<Value>().ok());
+            let watermarks = events.filter(|it| it["cursor"].is_string());
+            let last = watermarks.last().map_or(0, |it| nanos(&it["timestamp"]));
+            curl.wait().unwrap();
+            let now = meridian_fleet::block_on(cluster.client.now()).unwrap();
+            assert!(last <= now.latest.as_nanos(), "{last} is ahead of {now:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was started after its deadline")]
+fn known_bug_a_paused_node_starts_a_request_that_expired_in_its_socket() {
+    let started = {
+        let cluster = Cluster::start();
+        cluster.open(2, 100);
+        let (token, [caller, ..]) = (token(&cluster, Role::Payer), Caller::all(&cluster));
+        // After a pause the node may refuse for its clock, which shows nothing.
+        let is_started = |&id: &u64| {
+            caller.post("/v1/transfers", &payment(0).parse().unwrap());
+            let mut socket = connect(&cluster);
+            socket.write_all(posting(&token, "", &payment(0)).as_bytes()).unwrap();
+            status(&socket);
+            cluster.fleet.pause("node0").unwrap();
+            let request = posting(&token, "Meridian-Timeout-Ms: 500\r\n", &payment(id));
+            socket.write_all(request.as_bytes()).unwrap();
+            std::thread::sleep(Duration::from_millis(700));
+            cluster.fleet.resume("node0").unwrap();
+            status(&socket) == "confirmed"
+        };
+        (1..20).find(is_started)
+    };
+    assert_eq!(started, None, "it was started after its deadline");
+}
+
+/// The test is the proxy: it drops the first answer, and sends the request again. Any refusal of that try will do,
+/// and one for lateness is steady.
+#[test]
+#[should_panic(expected = "a confirmed transfer is called refused")]
+fn known_bug_a_proxy_that_retries_passes_on_the_refusal_of_its_second_try() {
+    let second = {
+        let cluster = Cluster::start();
+        cluster.open(2, 100);
+        let [caller, ..] = Caller::all(&cluster);
+        let first = caller.post("/v1/transfers", &payment(1).parse().unwrap());
+        assert_eq!(verdict(first), "200 confirmed");
+        let mut socket = connect(&cluster);
+        let request =
+            posting(&token(&cluster, Role::Payer), "Meridian-Timeout-Ms: 1\r\n", &payment(1));
+        let (head, body) = request.split_at(request.len() - 1);
+        socket.write_all(head.as_bytes()).unwrap();
+        std::thread::sleep(Duration::from_secs(2));
+        socket.write_all(body.as_bytes()).unwrap();
+        status(&socket)
+    };
+    assert_ne!(second, "refused", "a confirmed transfer is called refused");
+}

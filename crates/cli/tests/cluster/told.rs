@@ -1,0 +1,52 @@
+//! A command does all that its words say and no more, and tells why if it cannot.
+
+use crate::harness::Cluster;
+
+#[test]
+fn a_second_freeze_keeps_the_first() {
+    let cluster = Cluster::start();
+    cluster.open(2, 100);
+    let after = |words: &str| {
+        cluster.run(&format!("wallet set 1 {words}")).succeeds();
+        cluster.run("wallet show 1 --json").json()["wallets"][0]["status"].clone()
+    };
+    let (debits, credits) = (after("--freeze debits"), after("--unfreeze --freeze credits"));
+    let all = after("--freeze debits --id 5");
+    assert!(debits != credits && all == "frozen", "{debits} {credits} {all}");
+    assert_eq!([after("--freeze credits"), after("--freeze debits")], [all.clone(), all]);
+    cluster.run("transfer 1:-1 2:1").fails(1, "frozen");
+    assert_eq!([after("--unfreeze"), after("--freeze debits --id 5")], ["open", "open"]);
+    cluster.run("wallet set 1 --unfreeze --overdraft 5").fails(2, "cannot be used with");
+    cluster.run("wallet set 1").fails(2, "required");
+}
+
+#[test]
+fn a_capture_without_legs_takes_no_currency_since_nothing_would_check_it() {
+    let cluster = Cluster::start();
+    cluster.open(2, 100);
+    cluster.run("hold --id 1 --expires 1h 1:-60 2:60").succeeds();
+    cluster.run("capture --hold 1:1 --currency USD").fails(2, "required");
+    assert_eq!(cluster.balances(&[1, 2]), [100, 100]);
+}
+
+#[test]
+fn a_hold_that_is_captured_in_full_is_settled_though_its_rest_was_kept() {
+    let cluster = Cluster::start();
+    cluster.open(2, 200);
+    cluster.run("hold --id 1 --expires 1h 1:-100 2:100").succeeds();
+    cluster.run("capture --hold 1:1 --keep 1:-100 2:100").succeeds();
+    cluster.run("capture --hold 1:1 --allow-tip 1:-20 2:20").fails(1, "captured in full");
+}
+
+#[test]
+#[should_panic(expected = "a capture of three legs has too many")]
+fn known_bug_a_final_capture_counts_the_payers_that_it_only_frees_as_legs() {
+    let said = {
+        let cluster = Cluster::start();
+        cluster.open(1_001, 100);
+        let payers = String::from_iter((1..=999).map(|wallet| format!("{wallet}:-10 ")));
+        cluster.run(&format!("hold --id 1 --expires 1h {payers} 1000:9990")).succeeds();
+        cluster.run("capture --hold 1:1 1:-10 1000:9 1001:1").said()
+    };
+    assert!(!said.contains("legs, not 1001"), "a capture of three legs has too many");
+}
