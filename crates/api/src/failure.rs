@@ -70,6 +70,13 @@ impl From<BadRequest> for Status {
 /// How a call ends when it fails.
 pub fn status_of(failure: impl Into<Failure>) -> Status {
     let failure = failure.into();
+    let message = failure.to_string();
+    status_saying(failure, message)
+}
+
+/// The same, in other words.
+pub fn status_saying(failure: impl Into<Failure>, message: String) -> Status {
+    let failure = failure.into();
     let code = match failure {
         Failure::Invalid(_) => Code::InvalidArgument,
         Failure::Refused(
@@ -79,7 +86,7 @@ pub fn status_of(failure: impl Into<Failure>) -> Status {
         Failure::Unknown => Code::Unknown,
         Failure::HalfApplied { .. } => Code::DataLoss,
     };
-    let wire = pb::Failure::from(&failure);
+    let wire = pb::Failure { message, ..(&failure).into() };
     let mut status = Status::new(code, &wire.message);
     status
         .metadata_mut()
@@ -228,6 +235,10 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
         Invalid::Labels => plain(Kind::Labels),
         Invalid::Name => plain(Kind::Name),
         Invalid::ReadDenied { wallet } => naming(Kind::ReadDenied, wallet),
+        Invalid::Hidden => plain(Kind::Hidden),
+        Invalid::OtherCurrency { wallet, expected } => {
+            pb::Invalid { expected: expected.to_string(), ..naming(Kind::WrongCurrency, wallet) }
+        }
         Invalid::DiskFull
         | Invalid::NameTaken { .. }
         | Invalid::OverLimit
@@ -268,6 +279,9 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
         Kind::Terms => Invalid::Terms,
         Kind::OtherTerms => Invalid::OtherTerms { wallet },
         Kind::UnknownWallet => Invalid::UnknownWallet { wallet },
+        Kind::WrongCurrency if wire.holds.is_empty() => {
+            Invalid::OtherCurrency { wallet, expected: wire.expected.parse().ok()? }
+        }
         Kind::WrongCurrency => Invalid::WrongCurrency {
             wallet,
             holds: wire.holds.parse().ok()?,
@@ -295,6 +309,7 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
         Kind::Labels => Invalid::Labels,
         Kind::Name => Invalid::Name,
         Kind::ReadDenied => Invalid::ReadDenied { wallet },
+        Kind::Hidden => Invalid::Hidden,
         Kind::Cursor => Invalid::Cursor,
         Kind::OtherPartition => Invalid::OtherPartition,
         Kind::HistoryLost if wire.may_be_sound => {

@@ -468,6 +468,7 @@ pub enum Invalid {
     FutureTimestamp { timestamp: Timestamp },
     #[error("the request names too many wallets, or wallets of the wrong shard")]
     Oversized,
+    /// A group also logs and tells this for a hold or a change of terms, whose caller gets a refusal.
     #[error(
         "the wallets would not fit in the nodes' memory, which has room for about {wallets_max} in \
          all; check the range, or add memory or nodes"
@@ -548,4 +549,9 @@ pub enum Invalid {
     NameTaken { wallet: WalletId },
     #[error("this token may not read wallet {wallet}")]
     ReadDenied { wallet: WalletId },
+    /// These two are only in an answer, to a token that may not see the whole error.
+    #[error("the request does not fit a wallet or an operation that this token may not read")]
+    Hidden,
+    #[error("wallet {wallet} does not hold {expected}")]
+    OtherCurrency { wallet: WalletId, expected: Currency },
 }

@@ -207,8 +207,9 @@ fn back_up(args: Args) -> Result<()> {
     };
     block_on(async {
         let client = Client::new(&cluster, Options { role: Role::Auditor, ..Options::default() })?;
-        let source =
-            Cluster { sharding: cluster.sharding(), id: cluster.id, client, lead_nanos: 0.into() };
+        // A chain of seals may pass over this cluster, from the one before it to the one after.
+        let lead_nanos = cluster.restored.as_ref().map_or(0, |it| it.ahead_nanos).into();
+        let source = Cluster { sharding: cluster.sharding(), id: cluster.id, client, lead_nanos };
         if !args.follow {
             report(Writer::new(&repository, &source).catch_up().await?.at)?;
             if let Some(age) = args.prune {
@@ -309,15 +310,17 @@ async fn keep_up(repository: &Repository, age: Option<Duration>, has_stored: &Ce
 
 async fn status(from: FromArgs, max_age: Option<Duration>) -> Result<()> {
     let (repository, catalog) = from.open().await?;
-    let at = catalog.newest()?.1;
+    let (newest, end) = catalog.newest()?;
+    let at = newest.last_restorable().unwrap_or(end);
     let series = catalog.series.iter().map(|it| {
-        let (name, ts) = (it.id.to_string(), it.newest().map(Timestamp::as_nanos));
+        let (name, ts) = (it.id.to_string(), it.last_restorable().map(Timestamp::as_nanos));
         json!({ "name": name, "ts": ts, "segments": it.objects(), "bytes": it.bytes(), "compared": it.is_compared() })
     });
     let found = json!({ "ts": at.as_nanos(), "time": date(at).to_string(), "series": Vec::from_iter(series) });
     let unbroken = catalog.check_unbroken();
     let rows = catalog.series.iter().map(|it| {
-        let until = it.newest().map_or("not complete".into(), |at| format!("{} ({at})", date(at)));
+        let until =
+            it.last_restorable().map_or("not complete".into(), |at| format!("{} ({at})", date(at)));
         [it.id.to_string(), it.objects().to_string(), it.bytes().to_string(), until]
     });
     from.output.print(&found, |_| table(["series", "segments", "bytes", "until"], rows))?;

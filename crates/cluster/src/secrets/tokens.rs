@@ -15,7 +15,7 @@ use crate::validate::is_plain_name;
 use crate::{Change, ClusterFile};
 
 const PREFIX: &str = "mrd_";
-const NAME_BYTES_MAX: usize = 64;
+pub(crate) const NAME_BYTES_MAX: usize = 64;
 const RANGES_MAX: usize = 1_000;
 
 /// What one token may do.
@@ -198,6 +198,14 @@ impl Revocation {
 impl ClusterFile {
     pub fn revoked_tokens(&self) -> BTreeSet<&str> {
         self.revocations.iter().filter_map(|it| it.token.as_deref()).collect()
+    }
+
+    /// For a caller that only needs to find the nodes. It is no part of the history, and can extend no copy.
+    pub fn without_tokens(&self) -> Self {
+        let (tokens, authors, signatures) = Default::default();
+        let mut file = Self { tokens, authors, signatures, ..self.clone() };
+        file.revocations.retain(|it| it.token.is_none());
+        file
     }
 
     /// A write-off that has since made the node a survivor has need of it again.

@@ -11,18 +11,20 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 use arc_swap::ArcSwap;
-use meridian_api::status_of;
+use meridian_api::status_saying;
 use meridian_cluster::{Change, ClusterFile, Grant, Role, TokenHash, Wallets, epoch_of, hash_of};
 use meridian_model::{
-    Identity, Invalid, Kind, Outcome, PlainTransfer, Refusal, Request, Transfer, Verdict, WalletId,
+    Identity, Invalid, Kind, PlainTransfer, Refusal, Request, Transfer, WalletId,
 };
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tonic::Status;
 
+use super::foreign::ForeignTokens;
 use super::meters::{Caller, Share};
 use super::methods::Rules;
 use super::scope::{Scope, WalletSet};
+use super::visibility::Fact;
 use crate::port::TokenId;
 
 /// Why a call has no permit, or has one no longer.
@@ -36,10 +38,11 @@ pub enum Denial {
     Revoked,
     #[error("the token has expired")]
     Expired,
-    #[error("the token is newer than this node's cluster file")]
+    #[error("the token is another cluster's, or newer than this node's cluster file")]
     TooNew,
     #[error(
-        "this node has no such invitation: it was used, has expired, or was left with another node"
+        "this node has no such invitation: it was used, has expired, has ended with a reboot, or was \
+         left with another node"
     )]
     Uninvited,
 }
@@ -48,7 +51,7 @@ impl From<Denial> for Status {
     fn from(denial: Denial) -> Self {
         match denial {
             // A denial is final, and another node may know the token.
-            Denial::TooNew => status_of(Refusal::Unavailable),
+            Denial::TooNew => status_saying(Refusal::Unavailable, denial.to_string()),
             _ => Status::unauthenticated(denial.to_string()),
         }
     }
@@ -63,9 +66,9 @@ pub struct Permit {
     pub share: Share,
     /// Of the token, if it has one.
     pub hash: Option<TokenHash>,
-    scope: Option<Scope>,
-    /// Without a list it may read every wallet.
-    reads: Option<WalletSet>,
+    pub(super) scope: Option<Scope>,
+    /// Without a list it may read every wallet. Only [`Permit::may_see`] asks this.
+    pub(super) reads: Option<WalletSet>,
     /// Its postings may pass a limit or a freeze.
     is_privileged: bool,
     expires: Option<u32>,
@@ -137,12 +140,15 @@ impl Permit {
     }
 
     pub fn check_rules(&self, rules: &Rules) -> Result<(), Status> {
-        if !self.reads_all() && !rules.heeds_read_limits {
-            let why =
-                format!("`{}` may read only some wallets, and this call tells of all", self.name);
-            return Err(Status::permission_denied(why));
+        if !self.may_see(Fact::Cluster) && !rules.heeds_read_limits {
+            return Err(self.denial_of_the_cluster());
         }
         self.check_role(rules.role)
+    }
+
+    pub fn denial_of_the_cluster(&self) -> Status {
+        let why = format!("`{}` may read only some wallets, and this call tells of all", self.name);
+        Status::permission_denied(why)
     }
 
     pub fn check_role(&self, needed: Role) -> Result<(), Status> {
@@ -156,36 +162,6 @@ impl Permit {
             return Err(Status::permission_denied(why));
         }
         Ok(())
-    }
-
-    #[inline]
-    pub fn reads_all(&self) -> bool {
-        self.reads.is_none()
-    }
-
-    #[inline]
-    pub fn may_read(&self, wallet: WalletId) -> bool {
-        self.reads.as_ref().is_none_or(|reads| reads.contains(wallet))
-    }
-
-    /// What became of the ids that it may use.
-    pub fn may_look_up(&self, owner: WalletId) -> bool {
-        self.may_read(owner) || self.scope.as_ref().is_some_and(|it| it.owners.contains(owner))
-    }
-
-    /// A decline tells of the wallet that it names, so it is not shown to those that it would have paid.
-    pub fn may_see(&self, transfer: &Transfer, outcome: Outcome) -> bool {
-        self.may_look_up(transfer.identity.owner)
-            || match outcome.verdict {
-                Verdict::Confirmed => transfer.legs.iter().any(|leg| self.may_read(leg.wallet)),
-                Verdict::Declined { wallet } => self.may_read(wallet),
-            }
-    }
-
-    pub fn check_reads(&self, wallets: &[WalletId]) -> Result<(), Invalid> {
-        let Some(reads) = &self.reads else { return Ok(()) };
-        let denied = wallets.iter().find(|&&wallet| !reads.contains(wallet));
-        denied.map_or(Ok(()), |&wallet| Err(Invalid::ReadDenied { wallet }))
     }
 
     /// Every request that can move money or change terms passes here, whichever way it came. So does every read
@@ -267,6 +243,7 @@ pub struct Access {
     /// Of the tokens that have not expired, in seconds since 1970.
     next_expiry: AtomicI64,
     refused: AtomicU64,
+    pub(super) foreign: ForeignTokens,
 }
 
 impl Access {
@@ -274,8 +251,8 @@ impl Access {
     pub fn new(cluster: &ClusterFile) -> meridian_cluster::Result<Self> {
         let secrets = cluster.secrets();
         let keyless = secrets.is_none().then(|| Permit::unlimited("anyone".into(), Role::Operator));
-        let access =
-            Self { keyless, table: ArcSwap::default(), next_expiry: 0.into(), refused: 0.into() };
+        let (table, next_expiry, refused, foreign) = Default::default();
+        let access = Self { keyless, table, next_expiry, refused, foreign };
         if let Some(secrets) = secrets.filter(|_| cluster.tokens.is_empty()) {
             access.set(cluster, &secrets.founding_grants()?);
         }
@@ -371,10 +348,12 @@ impl Access {
     #[inline]
     pub fn permit_for(&self, token: Option<&[u8]>) -> Result<Arc<Permit>, Denial> {
         let look_up = |token| {
-            let table = self.table.load();
-            match table.permits.get(&hash_of(token)) {
+            let (table, hash) = (self.table.load(), hash_of(token));
+            match table.permits.get(&hash) {
                 Some(permit) => permit.check_live().map(|()| permit.clone()),
-                None if epoch_of(token) > Some(table.epoch) => Err(Denial::TooNew),
+                None if epoch_of(token) > Some(table.epoch) && !self.foreign.is_known(hash) => {
+                    Err(Denial::TooNew)
+                }
                 None => Err(Denial::Unknown),
             }
         };

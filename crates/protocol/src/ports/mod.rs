@@ -30,7 +30,7 @@ use meridian_model::{
 };
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
-pub use debits::DebitPage;
+pub use debits::*;
 pub use digest::{hash_words, posting_digest};
 pub use disk::*;
 pub use hold_sums::HoldSums;
@@ -163,15 +163,19 @@ impl RollbackEvidence {
 pub struct Limits {
     /// Client requests under way. More are refused with a hint of when to retry.
     pub requests: usize,
-    /// Bytes, over all the lane's groups, applied since their checkpoints. Bounds memory and
-    /// the time to restart. As many again may wait for a log that has stalled.
+    /// Bytes, over all the lane's groups, applied since their checkpoints: in the log or in memory, whichever is more.
+    /// Bounds the time to restart. As many again may wait for a log that has stalled.
     pub unsaved_bytes: u64,
+    /// The memory that those may take, however slow the checkpoints are. It is several times as much.
+    pub history_bytes: u64,
     /// Log bytes, over all the lane's groups, kept so that a replica can catch up without a copy.
     pub retained_bytes: u64,
     /// The most of that which is kept while no replica is absent or behind. It must last until one is missed.
     pub retained_bytes_in_step: u64,
     /// The wallets that the whole node has memory for. Leaders open no more than any replica has.
     pub wallets: u64,
+    /// The [`Budget`](crate::Budget) of each turn.
+    pub turn_budget: usize,
     /// A member that is silent for longer is dropped, and so is one that is due for a stand-in.
     pub drop_after: Span,
     /// A wanted node that is silent for longer gets a stand-in. `None` is never.
@@ -206,9 +210,11 @@ impl Default for Limits {
         Self {
             requests: crate::sizes::REQUESTS_MAX,
             unsaved_bytes: 128 << 20,
+            history_bytes: u64::MAX,
             retained_bytes: 1 << 30,
             retained_bytes_in_step: 256 << 20,
             wallets: u64::MAX,
+            turn_budget: crate::Budget::USUAL,
             drop_after: Span::from_secs(20),
             heal_after: Some(Span::from_secs(300)),
             trusts_disks: false,
@@ -402,6 +408,8 @@ pub enum Safeguard {
     /// Without it two clocks and a lease are enough for a strong read, and a stamp to deny a wallet.
     ReadRound,
     Lease,
+    /// Without it a turn sums debits for every request that it has.
+    Budget,
     Rejoin,
     /// Without it a start voids nothing.
     CrashVectors,

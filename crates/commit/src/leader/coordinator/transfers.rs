@@ -198,8 +198,12 @@ impl<B: Book> Leader<'_, B> {
     /// A decline that would be logged too far above its timestamp waits for a later one.
     fn rule_own(&self, underway: &PendingTransfer) -> EscrowVerdict {
         let earliest = self.leadership.stamp_above_floor(underway.stamp) - BACKDATED_MAX;
-        match self.rule(underway.claim_request()) {
+        let asked = underway.claim_request();
+        match self.rule(asked) {
             EscrowVerdict::DeclineAt(_, at) if at < earliest => EscrowVerdict::Wait,
+            ruling if !asked.is_backed && self.is_payees_objection(ruling, asked) => {
+                EscrowVerdict::Unbacked
+            }
             ruling => ruling,
         }
     }
@@ -295,6 +299,12 @@ impl<B: Book> Leader<'_, B> {
             }
             ruling if ruling > EscrowVerdict::Ride && underway.second_clock.is_some() => {
                 return self.reply(underway, stamp, Answer::NeedsWitness);
+            }
+            EscrowVerdict::Claim | EscrowVerdict::Ride | EscrowVerdict::Unbacked
+                if let Some(operation) = &underway.transfer.operation
+                    && let Err(why) = self.check_memory_for(&operation.plan) =>
+            {
+                self.reject(&underway, stamp, why)
             }
             ruling @ (EscrowVerdict::Claim | EscrowVerdict::Ride | EscrowVerdict::Unbacked) => {
                 if !self.begin(&underway.view(), stamp, ruling, underway.key()) {
