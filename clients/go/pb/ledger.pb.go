@@ -2340,7 +2340,9 @@ func (*Period_AfterCursor) isPeriod_After() {}
 type End struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The rows in all the parts: lines, commits, or wallets listed and totals before the last part.
-	Rows          uint64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows uint64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	// A statement's `limit` has left lines out. The last line's cursor leads to them.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2380,6 +2382,13 @@ func (x *End) GetRows() uint64 {
 		return x.Rows
 	}
 	return 0
+}
+
+func (x *End) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 type StatementRequest struct {
@@ -2479,7 +2488,8 @@ func (x *StatementRequest) GetWithReferences() bool {
 
 type StatementPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The end of the period, the same in every part.
+	// The end of the period, the same in every part. But if `limit` leaves out newer lines, the last part has
+	// the timestamp just below the first of them.
 	Timestamp     int64            `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Lines         []*StatementLine `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
 	End           *End             `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
@@ -3529,9 +3539,10 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\fafter_cursor\x18\x04 \x01(\tH\x00R\vafterCursor\x12)\n" +
 	"\x05until\x18\x03 \x01(\v2\x13.meridian.v1.ReadAtR\x05until\x12'\n" +
 	"\x0fwithout_cursors\x18\x05 \x01(\bR\x0ewithoutCursorsB\a\n" +
-	"\x05after\"\x19\n" +
+	"\x05after\"-\n" +
 	"\x03End\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xf2\x01\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xf2\x01\n" +
 	"\x10StatementRequest\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12+\n" +
 	"\x06period\x18\x02 \x01(\v2\x13.meridian.v1.PeriodR\x06period\x12\x12\n" +

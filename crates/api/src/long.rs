@@ -80,6 +80,15 @@ pub struct Lines {
     pub with_references: bool,
 }
 
+impl Lines {
+    /// The timestamp of an answer whose period ends at `until`, given that of the first line which its limit
+    /// left out. Callers start their next period there, so it lies below any newer line that they lack.
+    pub fn complete_until(&self, until: Timestamp, first_left_out: Option<Timestamp>) -> Timestamp {
+        let newer = first_left_out.filter(|_| !self.newest_first);
+        newer.map_or(until, |it| it - meridian_time::Span::NANOSECOND)
+    }
+}
+
 impl pb::StatementRequest {
     pub fn new(wallet: WalletId, period: Period, lines: Lines) -> Self {
         Self {
@@ -250,7 +259,7 @@ pub fn last_audit_parts(
         pb::AuditPart {
             timestamp: at.as_nanos(),
             totals: own.iter().map(|&it| it.into()).collect(),
-            end: (first == ahead).then_some(pb::End { rows: rows + ahead as u64 }),
+            end: (first == ahead).then_some(pb::End { rows: rows + ahead as u64, more: false }),
             ..Default::default()
         }
     })

@@ -219,7 +219,11 @@ fn a_long_answer_can_be_parsed_only_when_it_is_whole() {
         pb::AuditPart { balances: vec![run.clone()], ..empty.clone() },
         empty.clone(),
         pb::AuditPart { balances: vec![run], totals: vec![Default::default()], ..empty.clone() },
-        pb::AuditPart { totals: vec![Default::default()], end: Some(pb::End { rows: 5 }), ..empty },
+        pb::AuditPart {
+            totals: vec![Default::default()],
+            end: Some(pb::End { rows: 5, more: false }),
+            ..empty
+        },
     ];
     let route = Route::find("GET", "/v1/audit").unwrap();
     let (mut whole, mut lines) = (route.listing("*/*"), route.listing("Application/X-NDJSON; q=1"));
@@ -234,7 +238,7 @@ fn a_long_answer_can_be_parsed_only_when_it_is_whole() {
     }
     let object: Value = serde_json::from_slice(&object).unwrap();
     assert_eq!(object["balances"][1]["opening_balances"], json!(["-3", "0"]));
-    let ending = json!({ "timestamp": object["timestamp"], "end": { "rows": "5" } });
+    let ending = json!({ "timestamp": object["timestamp"], "end": { "rows": "5", "more": false } });
     let lists = ["balances", "totals"].map(|it| object[it].as_array().unwrap().clone());
     let rows = str::from_utf8(&rows).unwrap().lines().map(|it| it.parse::<Value>().unwrap());
     assert_eq!(Vec::from_iter(rows), [&lists.concat()[..], &[ending]].concat());

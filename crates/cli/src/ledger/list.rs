@@ -11,7 +11,7 @@ use anyhow::ensure;
 use indicatif::ProgressBar;
 use meridian_client::{Client, Cursor, Error, Lines, Period, Role};
 use meridian_model::{Commit, LineDetails, Position, StatementLine, WalletBalance, WalletId};
-use meridian_time::{Span, Timestamp};
+use meridian_time::Timestamp;
 use serde::Serialize;
 
 use super::content::Content;
@@ -129,9 +129,8 @@ impl Statement {
             listing.add(rows.into_iter().take(room).map(row));
         };
         let until = client.statement_in_detail(self.wallet, period, lines, each).await;
-        let cut_at = left_out.filter(|_| !newest_first).map(|next| next - Span::NANOSECOND);
-        listing
-            .finish(until.map(|ts| Ending { ts: cut_at.unwrap_or(ts), more: left_out.is_some() }))
+        let more = left_out.is_some();
+        listing.finish(until.map(|ts| Ending { ts: lines.complete_until(ts, left_out), more }))
     }
 }
 

@@ -51,6 +51,31 @@ fn an_opening_says_that_it_is_confirmed() {
 }
 
 #[test]
+fn a_statement_that_its_limit_cuts_short_says_so_and_no_way_of_going_on_skips_a_line() {
+    let cluster = Cluster::start();
+    cluster.open(2, 100);
+    (1..=6).for_each(|id| _ = cluster.pay(id, &[(1, -1), (2, 1)]));
+    let [caller, ..] = Caller::all(&cluster);
+    for (order, place, expected) in [
+        ("newest_first=false", "after_timestamp", "123456"),
+        ("newest_first=false", "after_cursor", "123456"),
+        ("newest_first=true", "before_cursor", "654321"),
+    ] {
+        let (mut ids, mut from) = (String::new(), String::new());
+        for has_more in [true, true, false] {
+            let page = caller.get(&format!("/v1/wallets/1/statement?limit=2&{order}{from}"));
+            assert_eq!(page["end"], json!({ "rows": "2", "more": has_more }));
+            let lines = page["lines"].as_array().unwrap();
+            ids.extend(lines.iter().map(|it| it["position"]["id"].as_str().unwrap()));
+            let next =
+                if place == "after_timestamp" { &page["timestamp"] } else { &lines[1]["cursor"] };
+            from = format!("&{place}={}", next.as_str().unwrap());
+        }
+        assert_eq!(ids, expected, "{place}");
+    }
+}
+
+#[test]
 fn a_caller_that_sends_all_before_it_reads_is_told_why_its_body_was_not_read() {
     let (cluster, body) = (Cluster::start(), " ".repeat(20 << 20));
     for (role, expected) in [(Role::Payer, "invalid"), (Role::Auditor, "denied")] {

@@ -162,6 +162,7 @@ impl Client {
     }
 
     /// The same newest first, with a limit, or with each line's reference beside it. It also gives the cursors.
+    /// If the limit leaves out newer lines, the timestamp is just below the first of them.
     pub async fn statement_with(
         &self,
         wallet: WalletId,
@@ -196,12 +197,16 @@ impl Client {
             let request = pb::StatementRequest::new(wallet, rest, lines);
             async move { to.ledger.statement(pb::StatementRequest { seen, ..request }).await }
         };
-        let each = |mut rows: Vec<_>| {
-            rows.truncate(left.load(Relaxed) as usize);
+        let mut dropped = None;
+        let each = |mut rows: Vec<(StatementLine, _, _)>| {
+            let room = left.load(Relaxed) as usize;
+            dropped = dropped.or(rows.get(room).map(|it| it.0.position.timestamp));
+            rows.truncate(room);
             left.fetch_sub(rows.len() as u64, Relaxed);
             each(rows);
         };
-        Ok(self.follow(wallet, period, call, each).await?.timestamp)
+        let until = self.follow(wallet, period, call, each).await?.timestamp;
+        Ok(lines.complete_until(until, dropped))
     }
 
     /// Gives every commit of the period to `each`, in order. Returns the end of the period.

@@ -163,7 +163,7 @@ impl pb::ledger_server::Ledger for StandIn {
             });
         let mut parts: Vec<_> =
             commits.flat_map(|commit| journal_parts(until, &[commit], None)).collect();
-        let end = Some(pb::End { rows: parts.len() as u64 });
+        let end = Some(pb::End { rows: parts.len() as u64, more: false });
         parts.push(pb::JournalPart { timestamp: until.as_nanos(), end, ..Default::default() });
         self.maybe_cut(parts)
     }
@@ -180,7 +180,7 @@ impl pb::ledger_server::Ledger for StandIn {
             balance: 1,
         };
         let mut parts = vec![pb::AuditPart::listing(Timestamp::ZERO, &[row]); 3];
-        parts[2].end = Some(pb::End { rows: 3 });
+        parts[2].end = Some(pb::End { rows: 3, more: false });
         let waiting = stream::iter(0..self.signs_of_life)
             .then(|_| tokio::time::sleep(SIGN_OF_LIFE).map(|()| Ok(pb::AuditPart::default())));
         Ok(self.maybe_cut(parts)?.map(|parts| waiting.chain(parts).boxed()))

@@ -95,7 +95,7 @@ async fn serve(
             tokio::time::sleep_until(began + period).await;
         }
     }
-    out.send(pb::FeedPart { end: Some(pb::End { rows }), ..Default::default() }).await
+    out.send(pb::FeedPart { end: Some(pb::End { rows, more: false }), ..Default::default() }).await
 }
 
 async fn witnessed_time(read: &LongRead) -> Result<Timestamp, Status> {

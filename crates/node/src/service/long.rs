@@ -423,7 +423,7 @@ impl LongRead {
             }
         }
         self.check_no_new_loss(cursors.partition, &cursors.losses).await?;
-        let end = Some(pb::End { rows });
+        let end = Some(pb::End { rows, more: false });
         out.send(pb::JournalPart { timestamp: self.at.as_nanos(), end, ..Default::default() }).await
     }
 
@@ -453,8 +453,12 @@ impl LongRead {
             out.send(pb::PostingsPart { timestamp, postings, ..Default::default() }).await?;
         }
         self.check_no_new_loss(feed::Partition::WHOLE, &losses).await?;
-        out.send(pb::PostingsPart { timestamp, end: Some(pb::End { rows }), ..Default::default() })
-            .await
+        out.send(pb::PostingsPart {
+            timestamp,
+            end: Some(pb::End { rows, more: false }),
+            ..Default::default()
+        })
+        .await
     }
 
     pub async fn totals(&self) -> Result<Vec<Total>, Status> {

@@ -32,8 +32,11 @@ impl LongRead {
             false => Scan::Statement { wallet, after },
         });
         let mut holds = Holds::of(wallet);
-        while let Some(scan) = next.filter(|_| rows < most) {
-            let limit = (most - rows).min(PAGE_ROWS.into()) as u32;
+        let mut first_left_out = None;
+        while let Some(scan) = next.filter(|_| first_left_out.is_none()) {
+            let room = most - rows;
+            // One more shows whether the limit cuts it short.
+            let limit = room.saturating_add(1).min(PAGE_ROWS.into()) as u32;
             let page = self.page(self.sharding.group_of(wallet), scan, limit).await?;
             let Rows::Statement(mut lines) = page.rows else {
                 panic!("a statement's page has other rows")
@@ -41,6 +44,8 @@ impl LongRead {
             let read = lines.len();
             lines.retain(|line| after < line.position && line.position < before);
             next = page.next.filter(|_| lines.len() == read);
+            first_left_out = lines.get(room as usize).map(|line| line.position.timestamp);
+            lines.truncate(room as usize);
             rows += lines.len() as u64;
             let mut part = statement_part(self.at, &lines, &cursors);
             if wanted.with_references {
@@ -54,7 +59,8 @@ impl LongRead {
             out.send(part).await?;
         }
         self.check_no_new_loss(cursors.partition, &cursors.losses).await?;
-        let (timestamp, end) = (self.at.as_nanos(), Some(pb::End { rows }));
+        let timestamp = wanted.complete_until(self.at, first_left_out).as_nanos();
+        let end = Some(pb::End { rows, more: first_left_out.is_some() });
         out.send(pb::StatementPart { timestamp, end, ..Default::default() }).await
     }
 }
