@@ -114,6 +114,8 @@ def test_a_large_opening_is_denied_only_if_none_of_it_was_let_in(
         return ledger.LookupReply(state="STATE_NOTHING")
 
     def open_wallets(request: Any, context: ServicerContext) -> Any:
+        if request.ranges[0].first > calls_let_in:
+            take(TOKEN_ENDED, 0, context)
         return ledger.OpenWalletsReply(timestamp=NOW, created=1)
 
     with client_of_stand_in(name, tmp_path, Lookup=look_up, OpenWallets=open_wallets) as client:
