@@ -71,6 +71,7 @@ pub struct Link {
     pub flying: VecDeque<Try>,
     pub sent_at: Monotonic,
     pub routes_asked_at: Monotonic,
+    pub broke_at: Monotonic,
     /// It has said that any other node would answer sooner.
     pub is_sick: bool,
     /// Its last connection broke or fell silent, and nothing has been heard from it since.
@@ -182,7 +183,7 @@ impl Link {
     }
 
     pub fn broke(&mut self, now: Monotonic) {
-        (self.state, self.is_sick) = (State::Closed, false);
+        (self.state, self.is_sick, self.broke_at) = (State::Closed, false, now);
         self.suspect = true;
         self.asked_at = None;
         self.shun(now);

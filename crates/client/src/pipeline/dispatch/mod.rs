@@ -306,7 +306,7 @@ impl<T> Dispatcher<T> {
                     continue;
                 }
                 let pending = self.table.get_mut(next.key).expect("the key is current");
-                pending.doubt.sent(next.key, self.now);
+                pending.doubt.sent(next.key, node, now);
                 match &pending.item {
                     Item::Transfer(transfer) => {
                         batch.push_transfer(next.key.0, transfer, Some(pending.deadline - now));

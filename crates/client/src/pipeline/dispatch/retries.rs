@@ -70,6 +70,8 @@ impl<T> Dispatcher<T> {
         if pending.last_cause.as_deref().is_some_and(is_rejection) {
             if !pending.is_in_doubt() {
                 self.give_up(key);
+            } else if pending.doubt.is_lasting(&self.links) {
+                self.alarms.set((now + SILENCE).min(pending.deadline), Alarm::Deadline, key);
             }
         } else if is_rejection(&cause) {
             self.rejected(node, key, cause, now - sent_at.unwrap_or(now));
@@ -92,7 +94,8 @@ impl<T> Dispatcher<T> {
             return self.retry(node, newest, cause, false);
         }
         // A leader answers older copies along with this one. A newer one may need two more of its tries.
-        let wait = if key == newest || pending.doubt.is_lasting() { SILENCE } else { took * 2 };
+        let wait =
+            if key == newest || pending.doubt.is_lasting(&self.links) { SILENCE } else { took * 2 };
         self.alarms.set((self.now + wait).min(pending.deadline), Alarm::Deadline, key);
         pending.last_cause = Some(Box::new(cause));
         self.table.next_try(newest);

@@ -531,10 +531,32 @@ fn a_rejection_after_an_outage_is_not_held_for_as_long_again() {
     while holders(&world) == 1 {
         world.run(1, Vec::new);
     }
-    world.set(older, Mood::Failing(Invalid::UnknownWallet { wallet: 0 }.into()));
+    world.set(older as NodeId, Mood::Failing(Invalid::UnknownWallet { wallet: 0 }.into()));
     let rejected_at = world.now;
     assert!(matches!(world.result(), Err(Error::Unknown(_))));
     assert!(world.now - rejected_at < Span::from_secs(1), "it took {}", world.now - rejected_at);
+}
+
+#[test]
+fn a_rejection_does_not_wait_for_a_copy_that_can_no_longer_be_ruled_out() {
+    for (before, after) in
+        [(Mood::Dead, Mood::Dead), (Mood::Holding, Mood::Failing(Failure::Unknown))]
+    {
+        let mut world = World::new();
+        world.set_all(Mood::Holding);
+        world.submit(world.transfer_to(0));
+        world.run(1_500, Vec::new);
+        let second = if world.received()[1] == 1 { 1 } else { 2 };
+        world.run(1_400, Vec::new);
+        assert_eq!(world.received(), [1, 1, 1]);
+        world.set(second, before);
+        world.run(1, Vec::new);
+        world.set(0, Mood::Failing(Invalid::UnknownWallet { wallet: 0 }.into()));
+        world.run(1, Vec::new);
+        world.set(second, after);
+        assert!(matches!(world.result(), Err(Error::Unknown(_))));
+        assert!(world.now < Monotonic::ZERO + Span::from_secs(4));
+    }
 }
 
 /// Nodes answer the copies in any order and with anything, and are killed and paused meanwhile.
