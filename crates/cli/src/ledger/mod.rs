@@ -133,7 +133,14 @@ struct Session {
 
 impl Session {
     fn connect(&self, role: Role) -> anyhow::Result<(Client, ClusterFile)> {
-        let cluster = self.cluster.load()?;
+        let cluster = self.cluster.load_within(self.timeout);
+        if let Err(error) = &cluster
+            && let Some(SetupError::Discovery(error)) = error.downcast_ref()
+            && self.output.json
+        {
+            self.output.print(&Failed::from(error), |_| String::new())?;
+        }
+        let cluster = cluster?;
         let seen = Some(Timestamp::from_nanos(self.seen.unwrap_or(0)));
         let options = Options {
             region: self.region,
@@ -143,7 +150,7 @@ impl Session {
             ..Options::default()
         };
         match Client::new(&cluster, options) {
-            Ok(client) => Ok((client, cluster)),
+            Ok(client) => Ok((client.with_seeds(&self.cluster.addresses()), cluster)),
             Err(error @ SetupError::Region(_)) => Err(Usage(error.to_string()).into()),
             Err(error) => Err(error.into()),
         }

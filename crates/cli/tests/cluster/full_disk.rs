@@ -47,6 +47,8 @@ fn with_every_disk_full_new_writes_are_refused_and_all_else_goes_on_until_there_
         assert!(matches!(refusal, Error::Refused(_)), "{refusal:?}");
         assert!(refusal.to_string().contains(&Refusal::DiskFull.to_string()), "{refusal}");
         cluster.run("open 41-80 --balance 5 --timeout 2s").fails(1, "nearly full");
+        let names = String::from_iter((0..20).map(|it| format!(" --name user{it}")));
+        cluster.run(&format!("open {names} --timeout 2s")).fails(1, "nearly full");
         assert_eq!(cluster.pay(1, &[(1, -5), (2, 5)]), paid);
         assert_eq!(cluster.balances(&[1, 2, 3]), [95, 105, 100]);
         cluster.run("lookup --owner 1 --id 1").succeeds();

@@ -1,6 +1,34 @@
 //! A command does all that its words say and no more, and tells why if it cannot.
 
-use crate::harness::Cluster;
+use std::process::Command;
+
+use meridian_cluster::Role;
+
+use crate::access::token;
+use crate::harness::{BINARY, Cluster, Ran};
+
+fn run_at(cluster: &Cluster, address: &str, token: &str, line: &str) -> Ran {
+    let mut command = Command::new(BINARY);
+    command.args(line.split(' ')).args(["--cluster", address, "--ca"]);
+    command.arg(cluster.folder().join("secrets/ca.pem")).env("MERIDIAN_TOKEN", token);
+    Ran(command.output().unwrap())
+}
+
+#[test]
+fn a_command_that_cannot_get_the_cluster_from_an_address_prints_its_outcome() {
+    let mut cluster = Cluster::start();
+    let address = cluster.fleet.cluster().nodes[0].api.to_string();
+    let outcome = |cluster: &Cluster, token: &str, timeout: &str| {
+        let line = format!("transfer 1:-1 2:1 --json --timeout {timeout}");
+        let said = run_at(cluster, &address, token, &line).0.stdout;
+        serde_json::from_slice::<serde_json::Value>(&said).unwrap()["outcome"].clone()
+    };
+    assert_eq!(outcome(&cluster, "guess", "60s"), "denied");
+    cluster.fleet.kill_all().unwrap();
+    let began = std::time::Instant::now();
+    assert_eq!(outcome(&cluster, &token(&cluster, Role::Payer), "100ms"), "refused");
+    assert!(began.elapsed().as_secs() < 10, "it waited for as long as without --timeout");
+}
 
 #[test]
 fn a_second_freeze_keeps_the_first() {
@@ -49,4 +77,23 @@ fn known_bug_a_final_capture_counts_the_payers_that_it_only_frees_as_legs() {
         cluster.run("capture --hold 1:1 1:-10 1000:9 1001:1").said()
     };
     assert!(!said.contains("legs, not 1001"), "a capture of three legs has too many");
+}
+
+#[test]
+#[should_panic(expected = "a freeze was lifted")]
+fn known_bug_a_freeze_lifts_another_that_is_sent_at_the_same_moment() {
+    let is_lifted = {
+        let cluster = &Cluster::start();
+        cluster.open(200, 100);
+        (1..=200).any(|wallet| {
+            let freeze = |side| cluster.run(&format!("wallet set {wallet} --freeze {side}"));
+            std::thread::scope(|scope| {
+                scope.spawn(|| freeze("debits").succeeds());
+                freeze("credits").succeeds();
+            });
+            cluster.run(&format!("wallet show {wallet} --json")).json()["wallets"][0]["status"]
+                != "frozen"
+        })
+    };
+    assert!(!is_lifted, "a freeze was lifted");
 }

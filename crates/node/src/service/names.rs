@@ -7,7 +7,7 @@ use meridian_api::{Malformed, pb, status_of};
 use meridian_model::limits::PAGE_ROWS;
 use meridian_model::{
     Failure, GroupId, Invalid, NAMED_WALLETS, NAMES_MAX, NameOpening, NamedWallet, Page, ReadAt,
-    Reply, Request, Rows, Scan, Sharding, WalletId, candidates, check_name,
+    Refusal, Reply, Request, Rows, Scan, Sharding, WalletId, candidates, check_name,
 };
 use meridian_time::Timestamp;
 use tonic::Status;
@@ -16,6 +16,7 @@ use super::deadline::Deadline;
 use super::ledger::failure;
 use super::long::ask_patiently;
 use super::meters::Caller;
+use super::open::lack_of_room;
 use super::snapshot::{Snapshot, pick};
 use super::visibility::Fact;
 use crate::lane::Lanes;
@@ -51,6 +52,7 @@ pub async fn open(
             (ask_patiently(lanes, None, request).await, wallets)
         };
         let mut replies = stream::iter(by_group).map(ask).buffer_unordered(REQUESTS_AT_ONCE);
+        let mut is_disk_full = false;
         while let Some((reply, asked)) = replies.next().await {
             match reply {
                 Reply::Opened { timestamp, created } => {
@@ -63,12 +65,16 @@ pub async fn open(
                 {
                     opening.note_taken(asked);
                 }
+                Reply::Failed(Failure::Refused(Refusal::DiskFull)) => is_disk_full = true,
                 // "Refused" promises that nothing changed, which the other requests may belie.
                 Reply::Failed(Failure::Refused(_)) if !is_whole_call => {
                     return Err(status_of(Failure::Unknown));
                 }
                 other => return Err(failure(other)),
             }
+        }
+        if is_disk_full {
+            return Err(lack_of_room(&opened));
         }
     }
 }

@@ -71,11 +71,12 @@ pub async fn open_wallets(
             other => return Err(failure(other)),
         }
     }
-    match (is_disk_full, opened.created) {
-        (false, _) => Ok(opened),
-        (true, 0) => Err(status_of(Refusal::DiskFull)),
-        (true, _) => Err(status_of(Failure::Unknown)),
-    }
+    if is_disk_full { Err(lack_of_room(&opened)) } else { Ok(opened) }
+}
+
+/// The end of an opening whose requests have all been answered, some of them by a full disk.
+pub fn lack_of_room(opened: &pb::OpenWalletsReply) -> Status {
+    if opened.created == 0 { status_of(Refusal::DiskFull) } else { status_of(Failure::Unknown) }
 }
 
 /// The number of wallets, and their requests, ordered so that neighbours go to different groups.
