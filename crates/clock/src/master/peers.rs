@@ -150,13 +150,17 @@ impl Region {
         times().map(|a| times().filter(|b| b.contains(a.earliest)).count()).max().unwrap_or(0)
     }
 
-    /// Whether its witnesses differ, so that none is to be followed. A few could split the others evenly,
-    /// but are followed while too few masters are there to restart the time instead.
-    pub fn has_parted(&self) -> bool {
+    /// Whether its witnesses differ, so that none is to be followed. A few could split the others evenly, but
+    /// are followed unless the time can be restarted instead, or taken from one of the `far` regions.
+    pub fn has_parted(&self, far: &[Self]) -> bool {
+        let can_restart = |region: &Self| region.is_enough_to_restart(&|it| it.is_quiet);
+        let has_other_way = || {
+            can_restart(self)
+                && (far.iter().all(can_restart) || far.iter().any(|it| it.kept(true).is_some()))
+        };
         let (all, alike) =
             (self.count(|it| it.witness.is_some()), self.most_witnesses_of_one_time());
-        alike < all.min(self.quorums.time)
-            && (all >= self.quorums.time || self.is_enough_to_restart(&|it| it.is_quiet))
+        alike < all.min(self.quorums.time) && (all >= self.quorums.time || has_other_way())
     }
 
     /// An empty disk may be the one old disk. If a quorum has lost their disks, or all are there, nothing is gained by waiting.

@@ -149,7 +149,7 @@ impl Master {
             || ours.count(|it| watched(it) == Some(false)) == 0;
         let hears_source = self.source.blindness(now).is_some();
         if let Some((it, is_expected)) = witness
-            && (is_expected || self.is_released && !ours.has_parted())
+            && (is_expected || self.is_released && !ours.has_parted(far))
             && kept_afar.as_ref().is_none_or(|far| {
                 // Those who would not expect this witness follow the far region, and one side must make a quorum.
                 let has_offset = |other: &Report| (other.status.offset - it.offset).abs() <= NEAR;
@@ -239,7 +239,8 @@ impl Master {
             let is_like_ours = |offset: Span| (offset - self.source.offset).abs() <= NEAR;
             let offsets = witnesses.iter().map(|it| it.1);
             let offset = offsets.min_by_key(|&it| (!is_shared(it), !is_like_ours(it), it.abs()))?;
-            let is_expected = (is_shared(offset) || is_like_ours(offset)) && !ours.has_parted();
+            let is_expected =
+                (is_shared(offset) || is_like_ours(offset)) && !ours.has_parted(&regions[1..]);
             // One that may be a liar only bears our own offset out.
             let offset = if !is_shared(offset) && is_like_ours(offset) {
                 self.source.offset

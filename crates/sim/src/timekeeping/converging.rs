@@ -70,6 +70,33 @@ fn two_witnesses_that_differ_do_not_split_four_masters() -> Ending {
     run.recover_within(secs(15)).map(drop)
 }
 
+/// No restart is possible without the far region, so the honest clock that ran on must be followed.
+#[test]
+fn a_liar_does_not_block_two_rebooted_masters_while_the_far_region_is_down() -> Ending {
+    let mut run = begin_with(4, 2, true, None)?;
+    (4..8).for_each(|it| run.masters.stop(it));
+    run.run_for(secs(15))?;
+    run.masters.inject(0, Fault::Lie(Lie::Offset(millis(50))));
+    run.run_for(secs(5))?;
+    run.reboot([2, 3]);
+    run.run_for(secs(30))?;
+    assert!(run.read(0).is_some(), "{:?}", run.stage(2));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the offset stays")]
+fn known_bug_a_master_without_its_source_keeps_the_offset_of_two_others() {
+    let mut run = begin_with(3, 1, true, None).unwrap();
+    run.step_sources(0..3, millis(10));
+    run.run_for(secs(3)).unwrap();
+    run.masters.inject(2, Fault::LoseReference(millis(30)));
+    run.run_for(secs(20)).unwrap();
+    run.settle();
+    run.run_for(secs(150)).unwrap();
+    assert!(run.offset().abs() < millis(1), "the offset stays at {}", run.offset());
+}
+
 #[test]
 fn time_resumes_once_all_masters_stop_lying() -> Ending {
     for (masters, regions, by) in [(3, 1, -416), (5, 1, -7_000), (4, 1, 416), (3, 3, -416)] {
