@@ -411,3 +411,17 @@ fn a_cluster_of_one_region_spreads_over_three_and_changes_its_replicas_with_few_
         assert!(group.keeps_count(back.epoch, 3) && !group.keeps_count(three.epoch, 3));
     }
 }
+
+#[test]
+#[should_panic(expected = "outside its home region")]
+fn known_bug_rebalance_fails_once_a_pinned_groups_region_is_retired() {
+    let (cluster, mut records) = (cluster(6, 2, 12, 1), vec![100; 12]);
+    records[1] = 2_000;
+    let pin = cluster.pins_for(&records, &[], 8);
+    let pinned = cluster.with(&Change { pin, ..Change::default() }).unwrap();
+    let retire = pinned.nodes.iter().filter(|it| it.region == 1).map(|it| it.name.clone());
+    let drained = pinned.with(&Change { retire: retire.collect(), ..Change::default() }).unwrap();
+    records.swap(0, 1);
+    let pin = drained.pins_for(&records, &[], 8);
+    drained.with(&Change { pin, ..Change::default() }).unwrap();
+}

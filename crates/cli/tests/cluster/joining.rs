@@ -23,7 +23,7 @@ export -f ssh sudo systemctl
 pub struct Site {
     processes: BTreeMap<String, Child>,
     folder: TempDir,
-    _ports: Ports,
+    ports: Ports,
 }
 
 impl Site {
@@ -38,11 +38,8 @@ impl Site {
             .replace(".example", "")
             .replace("--lanes 4", &format!("--groups 3 --base-port {}", ports.base));
         let (setup, last) = block.trim_end().rsplit_once('\n').unwrap();
-        let mut site = Self {
-            processes: BTreeMap::new(),
-            folder: tempfile::tempdir().unwrap(),
-            _ports: ports,
-        };
+        let mut site =
+            Self { processes: BTreeMap::new(), folder: tempfile::tempdir().unwrap(), ports };
         site.shell(&format!("{HOSTS_AS_FOLDERS}{setup}")).succeeds();
         for line in std::fs::read_to_string(site.path("enabled")).unwrap().lines() {
             let (folder, name) = line.split_once(' ').unwrap();
@@ -183,4 +180,45 @@ fn only_epochs_change_the_settings_and_addresses_of_a_host_that_has_a_host_file(
     assert!(differences(&site).as_str().unwrap().contains("heal_after_s=5 on node1"));
     site.operate("set heal_after_s=60").succeeds();
     assert!(differences(&site).is_null());
+}
+
+#[test]
+#[should_panic(expected = "it moved the ports of all running nodes")]
+fn known_bug_set_moves_the_ports_of_most_running_nodes() {
+    let site = Site::by_the_manual();
+    let port = site.ports.base + 100;
+    let set = site.operate(&format!("set node0.port={port} node1.port={port} node2.port={port}"));
+    assert!(!set.0.status.success(), "it moved the ports of all running nodes");
+}
+
+#[test]
+#[should_panic(expected = "its certificate is for its old host")]
+fn known_bug_a_moved_node_keeps_the_certificate_of_its_old_host() {
+    /// What curl exits with if it cannot verify the certificate.
+    const UNVERIFIED: i32 = 60;
+    let mut site = Site::by_the_manual();
+    site.kill("node2");
+    site.operate("set node2.host=127.2.0.22").succeeds();
+    let invitation = site.operate("invite node2 --json").json();
+    let [address, token] = ["address", "token"].map(|it| invitation[it].as_str().unwrap());
+    site.start("node2", &format!("join {address} {token} --dir 127.2.0.12"));
+    site.wait_for(Goal::Whole);
+    let api = &site.file("prod").nodes[2].api;
+    let asked = site.shell(&format!("curl --cacert prod/secrets/ca.pem https://{api}/v1/now"));
+    assert_ne!(asked.0.status.code(), Some(UNVERIFIED), "its certificate is for its old host");
+}
+
+#[test]
+#[should_panic(expected = "the successor took the folder of a node that has replicas")]
+fn known_bug_a_successor_on_the_same_host_takes_the_running_nodes_file() {
+    let site = Site::by_the_manual();
+    let added = site.operate("replace node2 --host 127.2.0.12 --no-wait --json").json();
+    let [address, token] =
+        ["address", "token"].map(|it| added["invitations"][0][it].as_str().unwrap());
+    let joined =
+        site.shell(&format!("meridian join {address} {token} --dir 127.2.0.12 --no-start"));
+    assert!(
+        !joined.0.status.success(),
+        "the successor took the folder of a node that has replicas"
+    );
 }

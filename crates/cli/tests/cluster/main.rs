@@ -89,6 +89,7 @@ mod told;
 mod torn_draws;
 mod truthful;
 mod unary;
+mod unchecked_changes;
 mod undecided;
 mod upgrade;
 mod visibility;
