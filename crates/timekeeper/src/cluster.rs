@@ -172,7 +172,11 @@ pub(crate) fn check_keeps_the_time(
         return Ok(());
     }
     let longer = if before.len() > after.len() { current } else { next };
-    let answers = ask_masters(longer)?;
+    // The host's new keys have none for a master that is removed.
+    let keys = Keys::of(longer, None)?;
+    let asked = longer.masters_in(region).filter(|it| keys.towards(&it.name).is_ok());
+    let asked = asked.map(|it| (it.name.as_str(), &it.address));
+    let answers = ask_each(longer, asked, ask_status, decode_status)?;
     let serves = |it: &Master| answers.get(&*it.name).is_some_and(|it| it.stage == Stage::Serving);
     let silent = next.masters_to_ask(region).filter(|it| !serves(it)).map(|it| &*it.name);
     ensure!(

@@ -144,6 +144,26 @@ fn known_bug_a_restarted_master_counts_a_listed_successor_that_does_not_run() {
     assert!(tells_the_time(cluster.fleet.cluster(), 0), "the restart has stopped the time");
 }
 
+#[test]
+fn a_host_that_has_no_key_left_for_a_removed_master_follows_its_removal() {
+    let mut hosts = Hosts::start(&layout(3, 4));
+    let mut file = hosts.file("node0");
+    file.masters.pop();
+    file.secrets().unwrap().issue_time_keys(&file, "node0").unwrap();
+    for key in hosts.home("node0").join("secrets").read_dir().unwrap().map(|it| it.unwrap().path())
+    {
+        let is_of_another = key.extension() == Some("ntp".as_ref()) && !key.ends_with("node0.ntp");
+        if is_of_another || key.ends_with("ntp.key") {
+            std::fs::remove_file(key).unwrap();
+        }
+    }
+    hosts.give("node0", &file);
+    let path = hosts.host("node0").log_path("node0");
+    eventually("it follows", || {
+        std::fs::read_to_string(&path).unwrap().contains("asking the changed time masters")
+    });
+}
+
 /// Five masters need three if two may lie, and four if one may.
 #[test]
 fn liars_is_not_set_to_what_the_masters_that_serve_cannot_meet() {
