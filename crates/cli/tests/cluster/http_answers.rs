@@ -3,14 +3,16 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::process::Stdio;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::{Duration, UNIX_EPOCH};
 
 use meridian_cluster::Role;
 use meridian_fleet::PATIENCE;
 use serde_json::{Value, json};
 
 use crate::access::token;
-use crate::harness::{Cluster, nanos, small};
+use crate::harness::{Cluster, eventually, nanos, small};
 use crate::http::{Caller, legs, verdict};
 
 fn connect(cluster: &Cluster) -> TcpStream {
@@ -117,26 +119,42 @@ fn a_partition_without_groups_has_no_watermark_ahead_of_true_time() {
     layout.shape.groups = Some(3);
     let cluster = Cluster::start_with(&layout);
     let [caller, ..] = Caller::all(&cluster);
-    for _ in 0..8 {
-        caller.get("/v1/now");
-        // A node soon finds out that its clock has jumped, so several feeds share that moment.
-        let feeds = [(); 4].map(|()| {
+    let (watermarks, is_over) = (AtomicU32::new(0), AtomicBool::new(false));
+    let follow = || {
+        let mut most_ahead = i64::MIN;
+        while !is_over.load(Relaxed) {
             let mut curl = caller.curl("/v1/feed?partition=3&partitions=4");
-            let mut curl = curl.args(["--max-time", "3"]).spawn().unwrap();
-            let mut lines = BufReader::new(curl.stdout.take().unwrap()).lines();
-            lines.next();
-            (lines, curl)
-        });
-        cluster.run("fault node0 jump 20s").succeeds();
-        for (lines, mut curl) in feeds {
+            let mut curl = curl.args(["--max-time", "0.5"]).spawn().unwrap();
+            let lines = BufReader::new(curl.stdout.take().unwrap()).lines();
             let events = lines.filter_map(|it| it.unwrap().parse::<Value>().ok());
-            let watermarks = events.filter(|it| it["cursor"].is_string());
-            let last = watermarks.last().map_or(0, |it| nanos(&it["timestamp"]));
+            for event in events.filter(|it| it["cursor"].is_string()) {
+                let now = UNIX_EPOCH.elapsed().unwrap().as_nanos() as i64;
+                most_ahead = most_ahead.max(nanos(&event["timestamp"]) - now);
+                watermarks.fetch_add(1, Relaxed);
+            }
             curl.wait().unwrap();
-            let now = meridian_fleet::block_on(cluster.client.now()).unwrap();
-            assert!(last <= now.latest.as_nanos(), "{last} is ahead of {now:?}");
         }
-    }
+        most_ahead
+    };
+    // A node soon finds out that its clock has jumped, so several feeds try to meet that moment.
+    let most_ahead = std::thread::scope(|scope| {
+        let feeds = [(); 4].map(|()| scope.spawn(follow));
+        let jumps = scope.spawn(|| {
+            for _ in 0..12 {
+                let before = watermarks.load(Relaxed);
+                eventually("the feeds go on", || watermarks.load(Relaxed) > before + 100);
+                cluster.run("fault node0 jump 5s").succeeds();
+            }
+        });
+        let jumped = jumps.join();
+        is_over.store(true, Relaxed);
+        jumped.unwrap();
+        feeds.map(|it| it.join().unwrap())
+    });
+    assert!(
+        most_ahead.iter().all(|&it| it < 1_000_000_000),
+        "they were ahead by {most_ahead:?} ns"
+    );
 }
 
 #[test]
