@@ -98,6 +98,12 @@ impl Counts {
         Timestamp::from_nanos(highest.try_into().unwrap_or(0))
     }
 
+    /// The answer to an asker that is not believed.
+    pub(crate) fn tell(&self, question: Reminder) -> Reminder {
+        let kept = self.recent.get(&question.id).or(self.older.get(&question.id));
+        Reminder { count: kept.copied().unwrap_or(0), ..question }
+    }
+
     /// Returns the answer, and for a saved time also the ceiling.
     pub(crate) fn hear(&mut self, question: Reminder) -> (Reminder, Option<Reminder>) {
         let is_time = Reminder::SAVED_TIMES.contains(&question.subject());

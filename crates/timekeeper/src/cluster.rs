@@ -116,6 +116,7 @@ pub(crate) fn master_options(cluster: &ClusterFile, master: &Master) -> Result<M
         upstream,
         floor: cluster.time_floor(),
         trusts_disks: cluster.settings.trust_disks,
+        revoked_askers: cluster.revoked_key_ids(&master.name),
     })
 }
 

@@ -16,8 +16,9 @@ pub fn tell_masters(cluster: &ClusterFile, region: u16) -> Result<bool> {
     for id in Reminder::OF_A_WRITE_OFF.map(|subject| Reminder::id(&cluster.id, subject)) {
         let question =
             |round, key: Option<&Key>| encode_question(Reminder { id, count, round }, key).to_vec();
-        let answer =
-            |datagram: &[u8], key: Option<&Key>| Some((decode_answer(datagram, key)?.round, ()));
+        let answer = |datagram: &[u8], key: Option<&Key>| {
+            decode_answer(datagram, key).filter(|it| it.count >= count).map(|it| (it.round, ()))
+        };
         fewest = fewest.min(ask_each(cluster, masters(), question, answer)?.len());
     }
     Ok(2 * fewest > masters().count())

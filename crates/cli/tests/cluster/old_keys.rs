@@ -3,9 +3,11 @@
 use std::net::TcpListener;
 
 use meridian_client::{Client, Options};
-use meridian_cluster::Role;
+use meridian_cluster::write_off::Fence;
+use meridian_cluster::{ClusterFile, LocalLayout, Role};
 use meridian_fleet::{Goal, PATIENCE, block_on};
 use meridian_timekeeper::cluster::ask_protections;
+use meridian_timekeeper::fence::tell_masters;
 
 use crate::access::{curl_at, token};
 use crate::harness::{BINARY, Cluster, eventually};
@@ -137,7 +139,7 @@ fn a_revoked_host_has_no_key_with_which_to_answer_for_another_master() {
     std::fs::create_dir_all(stolen.join("secrets")).unwrap();
     std::fs::rename(secrets.join("ntp.key"), cluster.folder().join("kept")).unwrap();
     cluster.fleet.up().unwrap();
-    let copy = meridian_cluster::ClusterFile { path: stolen.join("cluster.toml"), ..file.clone() };
+    let copy = ClusterFile { path: stolen.join("cluster.toml"), ..file.clone() };
     copy.save().unwrap();
     let mut thief =
         meridian_fleet::Fleet::of(BINARY.as_ref(), copy, meridian_fleet::Lifetime::Tied);
@@ -240,4 +242,48 @@ fn a_node_still_says_who_gave_a_write_off_after_a_restart() {
             && said.contains("by operator: begins generation 1")
             && said.contains("node2 does not answer")
     });
+}
+
+/// As a command on a host that has only that node's time keys.
+fn is_believed_on_a_write_off(cluster: &Cluster, node: &str, epoch: u32) -> bool {
+    let (stolen, file) =
+        (cluster.folder().join(format!("stolen-{node}")), format!("secrets/{node}.ntp"));
+    std::fs::create_dir_all(stolen.join("secrets")).unwrap();
+    std::fs::copy(cluster.folder().join(&file), stolen.join(&file)).unwrap();
+    let mut forged =
+        ClusterFile { path: stolen.join("cluster.toml"), epoch, ..cluster.fleet.cluster().clone() };
+    forged.write_offs.push(Fence { epoch, generation: 1, nodes: vec![1], groups: vec![0] });
+    tell_masters(&forged, 0).unwrap()
+}
+
+#[test]
+fn a_revoked_host_tells_the_masters_of_no_epoch() {
+    let mut cluster = Cluster::start_with(&LocalLayout { nodes: 4, ..layout(1) });
+    cluster.open(2, 100);
+    cluster.run("drain node3").succeeds();
+    let follows = |it: &&meridian_cluster::Master| {
+        let log = std::fs::read_to_string(cluster.fleet.log_path(&it.name)).unwrap();
+        log.contains("no longer believes")
+    };
+    let masters = &cluster.fleet.cluster().masters;
+    eventually("the masters have the revocation", || masters.iter().all(|it| follows(&it)));
+    assert!(!is_believed_on_a_write_off(&cluster, "node3", 90));
+    cluster.fleet.kill("node0").and_then(|()| cluster.fleet.start("node0")).unwrap();
+    cluster.pay(1, &[(1, -1), (2, 1)]);
+    assert!(is_believed_on_a_write_off(&cluster, "node0", 80));
+}
+
+#[test]
+#[should_panic(expected = "it has the secret of another master")]
+fn known_bug_a_host_that_keeps_the_root_of_the_time_keys_can_answer_for_every_master() {
+    let cluster = Cluster::create(&layout(1));
+    let (file, kept) = (cluster.fleet.cluster(), cluster.folder().join("kept"));
+    std::fs::create_dir_all(kept.join("secrets")).unwrap();
+    std::fs::copy(cluster.folder().join("secrets/ntp.key"), kept.join("secrets/ntp.key")).unwrap();
+    let secret = |file: &ClusterFile| {
+        let keys = file.secrets().unwrap().time_keys(file, Some("master0")).ok()?;
+        Some(keys.secret().ok()?[0].line())
+    };
+    let hosts = ClusterFile { path: kept.join("cluster.toml"), ..file.clone() };
+    assert_ne!(secret(&hosts), secret(file), "it has the secret of another master");
 }

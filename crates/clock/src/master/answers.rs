@@ -6,7 +6,7 @@ use super::absorbing::LEAD_MAX;
 use super::{Master, SLEW_PPM, Stage, Status, UNSEEN_MAX};
 use crate::estimate::is_narrow;
 use crate::message::{Answer, Question, Report, Time, Witness};
-use crate::ntp::{self, Reject};
+use crate::ntp::{self, Key, Reject};
 
 use crate::signed::{self, ANSWER, QUESTION};
 use crate::{DRIFT_PPM_MAX, Drift, Estimate, reminders};
@@ -41,7 +41,10 @@ impl Master {
     ) -> Result<Vec<u8>, Reject> {
         let key = self.options.key.as_ref();
         if let Some(question) = reminders::decode_question(datagram, key) {
-            let answer = self.remember(question);
+            let answer = match self.revoked_askers.contains(&Key::id_in(datagram)) {
+                true => self.counts.tell(question),
+                false => self.remember(question),
+            };
             return Ok(reminders::encode_answer(answer, self.options.key.as_ref()).to_vec());
         }
         let left = (now - self.faults.slow).max(received);

@@ -145,6 +145,7 @@ pub struct Master {
     hurries_until: Monotonic,
     faults: Faults,
     counts: Counts,
+    revoked_askers: Vec<u32>,
     unsaved_count: Option<reminders::Record>,
     /// The last records of the counts that go to the disk, by place.
     on_disk: std::collections::BTreeMap<usize, reminders::RecordBytes>,
@@ -194,6 +195,7 @@ impl Master {
             hurries_until: now + AHEAD,
             faults: Faults::default(),
             counts: Counts::default(),
+            revoked_askers: Vec::new(),
             unsaved_count: None,
             on_disk: Default::default(),
             due_on_disk: None,
@@ -336,6 +338,11 @@ impl Master {
     /// How long the driver should hold each request back, under [`Fault::Queue`] and [`Fault::Slow`].
     pub fn queue_delay(&self) -> Span {
         self.faults.queue + self.faults.slow
+    }
+
+    /// Those that ask with these keys are still told the counts, since they may have an old file. But they raise none.
+    pub fn revoke_askers(&mut self, key_ids: &[u32]) {
+        self.revoked_askers = key_ids.to_vec();
     }
 
     /// For a driver whose askers each have their own key: that of the next datagram, and of its answer.

@@ -183,8 +183,11 @@ impl Secrets {
                 return HostFile::load(&self.folder).ok().map(|it| it.name);
             }
             let files = self.folder.read_dir().ok()?.flatten().map(|it| it.path());
-            let file = files.filter(|it| it.extension() == Some(EXTENSION.as_ref())).min()?;
-            Some(file.file_stem()?.to_str()?.to_owned())
+            let files = files.filter(|it| it.extension() == Some(EXTENSION.as_ref()));
+            let names = files.filter_map(|it| Some(it.file_stem()?.to_str()?.to_owned()));
+            let is_revoked =
+                |name: &str| cluster.node(name).is_ok_and(|it| cluster.is_node_revoked(it.0));
+            names.min_by_key(|it| (is_revoked(it), it.clone()))
         };
         let has_root = self.has(ROOT);
         let name = name.map(str::to_owned).or_else(|| any().filter(|_| !has_root));
@@ -215,6 +218,12 @@ impl Secrets {
 }
 
 impl ClusterFile {
+    /// Those with which the revoked nodes ask this server.
+    pub fn revoked_key_ids(&self, server: &str) -> Vec<u32> {
+        let revoked = (0..).zip(&self.nodes).filter(|it| self.is_node_revoked(it.0));
+        revoked.map(|it| key_id(&it.1.name, server)).collect()
+    }
+
     /// The keys in a master's `source_key`.
     pub fn source_keys(&self, file: &Path) -> Result<Vec<NtpKey>> {
         Secrets::in_folder(self.folder().into()).read_keys(&file.to_string_lossy())

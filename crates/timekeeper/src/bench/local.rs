@@ -61,6 +61,7 @@ impl LocalMasters {
                 upstream: upstream.clone(),
                 floor: Timestamp::ZERO,
                 trusts_disks: false,
+                revoked_askers: Vec::new(),
             };
             MasterServer::start_on(
                 socket,

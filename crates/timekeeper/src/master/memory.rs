@@ -60,6 +60,7 @@ fn a_master_takes_the_counts_over_from_its_last_process() {
             upstream: crate::Upstream::Nothing,
             floor: meridian_time::Timestamp::ZERO,
             trusts_disks: false,
+            revoked_askers: Vec::new(),
         };
         let files = MasterFiles { ceiling, counts, epoch };
         let master =

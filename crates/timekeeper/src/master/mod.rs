@@ -45,6 +45,8 @@ pub struct MasterOptions {
     pub floor: Timestamp,
     /// The operator's word that no disk is ever put back from a copy.
     pub trusts_disks: bool,
+    /// The ids of the revoked nodes' keys towards it.
+    pub revoked_askers: Vec<u32>,
 }
 
 #[derive(Clone, Debug)]
@@ -124,6 +126,7 @@ impl MasterServer {
         let (address, boot) = (socket.local_address()?, ceiling::boot()?);
         let (file, saved) = CeilingFile::load(&files.ceiling);
         let mut logic = Master::new(options.for_logic(boot)?, saved, raw_counter());
+        logic.revoke_askers(&options.revoked_askers);
         let memory = Memory::recall(&mut logic, files);
         let (upstream, addresses) = (options.upstream.clone(), vec![None; options.masters.len()]);
         let running =
@@ -144,7 +147,16 @@ impl MasterServer {
     /// Goes on with other peers, another source or another floor. Returns whether any differs.
     pub fn change(&self, options: MasterOptions) -> io::Result<bool> {
         let mut source = self.source.lock().expect("a change has panicked");
-        let before = self.shared.lock().options.clone();
+        let before = {
+            let mut running = self.shared.lock();
+            if running.options.revoked_askers != options.revoked_askers {
+                running.logic.revoke_askers(&options.revoked_askers);
+                running.options.revoked_askers.clone_from(&options.revoked_askers);
+                let nodes = options.revoked_askers.len();
+                tracing::info!(nodes, "the master no longer believes the revoked nodes");
+            }
+            running.options.clone()
+        };
         if options == before {
             return Ok(false);
         }

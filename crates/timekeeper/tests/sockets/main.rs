@@ -87,6 +87,7 @@ fn lone_master(
         upstream,
         floor: Timestamp::ZERO,
         trusts_disks: false,
+        revoked_askers: Vec::new(),
     };
     MasterServer::start(listen, keys, &MasterFiles { ceiling, counts, epoch }, options).unwrap()
 }
