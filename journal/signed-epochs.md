@@ -39,5 +39,5 @@ A command that acts while most nodes are away needs `ca.key`. An epoch made by h
   Two runs look alike to the stale node C. In one, B is dead and an operator makes a change with A and C. In the other, A and B have revoked that token, and a thief plays A. Only four voters, or `ca.key` on every change, could tell them apart.
   The test is `known_bug_one_key_and_a_revoked_token_give_a_false_file_to_a_stale_node_of_three`.
 - A node that was down at `upgrade finalize` takes any file until it has followed that epoch. It cannot tell that run from one that was never finalized, in which 0.3.0 makes unsigned epochs (`known_bug_a_copy_from_before_the_upgrade_was_finalized_takes_any_file`).
-- Addresses are each host's own, so they are not signed. Whoever passes on a true epoch can change the addresses of the nodes that it adds, for the node that takes it.
+- Addresses are each host's own. Those with which a node is added [are signed since 0.6.0](bugs/unsigned-addresses.md).
 - Tokens are bearer secrets. Whoever runs an active node's key at that node's address is sent the operator's token by the next command.

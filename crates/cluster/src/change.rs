@@ -67,7 +67,7 @@ fn has_changed(before: u16, now: f64) -> bool {
 }
 
 impl Change {
-    /// The same, with a new tag for each node that it adds.
+    /// The same, with a new tag for each node that it adds, and a record of its addresses.
     pub fn tagged(&self) -> Self {
         self.with_tags(|| Some(crate::secrets::random_hex::<8>()))
     }
@@ -79,7 +79,10 @@ impl Change {
     }
 
     fn with_tags(&self, tag: impl Fn() -> Option<String>) -> Self {
-        let add = self.add.iter().map(|node| Node { tag: tag(), ..node.clone() });
+        let add = self.add.iter().map(|node| {
+            let addresses = [&node.api, &node.peer, &node.http, &node.control].map(Clone::clone);
+            Node { tag: tag(), added_at: Some(addresses), ..node.clone() }
+        });
         Self { add: add.collect(), ..self.clone() }
     }
 

@@ -258,6 +258,8 @@ pub struct Node {
     pub source_key: Option<PathBuf>,
     /// Drawn at random when it is added, so that no other node is ever taken for it. A founder has none.
     pub tag: Option<String>,
+    /// Its four addresses as it was added. Unlike those above they are history, and so are signed.
+    pub added_at: Option<[Address; 4]>,
 }
 
 /// From `epoch` on, `group` is led by `node`, until a later pin or that node's retirement.

@@ -34,6 +34,10 @@ impl ClusterFile {
             format!("{} {} {}\n", self.id, self.epoch, self.shape_with(self.first_origin()));
         for node in &self.nodes {
             let _ = writeln!(text, "{} {}", node.retired.unwrap_or(u32::MAX), node.identity());
+            if let Some(addresses) = &node.added_at {
+                let _ =
+                    writeln!(text, "added at {:?}", addresses.each_ref().map(ToString::to_string));
+            }
             if let Some(epoch) = node.survivor {
                 let _ = writeln!(text, "survivor {epoch}");
             }

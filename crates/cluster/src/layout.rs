@@ -259,6 +259,7 @@ impl Node {
             source: None,
             source_key: None,
             tag: None,
+            added_at: None,
         }
     }
 }

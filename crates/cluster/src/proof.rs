@@ -121,7 +121,14 @@ impl ClusterFile {
         verifier: Option<&Verifier>,
         followers: &Followers,
     ) -> Result<Self> {
-        let mut next = self.extended_by(other)?;
+        // The sender's addresses are its own word. Ours start from the signed ones, and then take the signed edits.
+        let mut other = other.clone();
+        for node in other.nodes.iter_mut().skip(self.nodes.len()) {
+            if let Some(signed) = node.added_at.clone() {
+                [node.api, node.peer, node.http, node.control] = signed;
+            }
+        }
+        let mut next = self.extended_by(&other)?;
         let Some(verifier) = verifier.filter(|_| self.wants_proof() && next.epoch > self.epoch)
         else {
             return Ok(next);

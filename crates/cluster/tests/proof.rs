@@ -146,3 +146,18 @@ fn a_voter_takes_a_change_in_anothers_name_only_if_a_voter_has_accepted_it() {
     let forged = Change { by: adas.by, ..adding("other") };
     assert!(base.attributed(forged, "bob", &verifier).is_err());
 }
+
+#[test]
+fn whoever_passes_on_an_epoch_cannot_redirect_its_new_node() {
+    let (_folder, base) = founded();
+    let added = voted(&base, &replacing(&base, 2), &[0, 1]);
+    let edits = vec!["node3.port=9000".parse().unwrap()];
+    let moved = voted(&added, &Change { edits, ..Change::default() }, &[0, 1]);
+    for sound in [added, moved] {
+        let (mut forged, elsewhere) = (sound.clone(), Address::new("thief.example", 1));
+        (forged.nodes[3].api, forged.nodes[3].peer) = (elsewhere.clone(), elsewhere.clone());
+        assert_eq!(taken(&base, &forged, &[]).unwrap().nodes[3], sound.nodes[3]);
+        forged.nodes[3].added_at.as_mut().unwrap()[1] = elsewhere;
+        assert!(taken(&base, &forged, &[]).is_none());
+    }
+}
