@@ -37,7 +37,7 @@ A command that acts while most nodes are away needs `ca.key`. An epoch made by h
 - A node that missed a revocation [still serves that token](bugs/stale-node-serves-a-revoked-token.md) until it has the file.
 - The keys of most voters of an epoch can mislead a copy that is still at that epoch. So can, of three nodes, one key together with a revoked token. No other copy takes that file (`BOTH` in the model).
   Two runs look alike to the stale node C. In one, B is dead and an operator makes a change with A and C. In the other, A and B have revoked that token, and a thief plays A. Only four voters, or `ca.key` on every change, could tell them apart.
-  The test is `known_bug_one_key_and_a_revoked_token_give_a_false_file_to_a_stale_node_of_three`.
+  Since 0.6.0 the thief [must also answer at A's address](bugs/stale-voter-signed.md). The test is `known_bug_one_key_and_a_revoked_token_mislead_a_stale_node_from_that_nodes_address`.
 - A node that was down at `upgrade finalize` takes any file until it has followed that epoch. It cannot tell that run from one that was never finalized, in which 0.3.0 makes unsigned epochs (`known_bug_a_copy_from_before_the_upgrade_was_finalized_takes_any_file`).
 - Addresses are each host's own. Those with which a node is added [are signed since 0.6.0](bugs/unsigned-addresses.md).
 - Tokens are bearer secrets. Whoever runs an active node's key at that node's address is sent the operator's token by the next command.

@@ -116,6 +116,8 @@ impl Courier {
         &self,
         request: pb::VoteOnChangeRequest,
     ) -> Result<pb::VoteOnChangeReply, Cause> {
+        let countersignature = self.dialer.countersignature();
+        let request = pb::VoteOnChangeRequest { countersignature, ..request };
         self.call(request.node as NodeId, async |mut admin| admin.vote_on_change(request).await)
             .await
     }

@@ -191,7 +191,13 @@ impl Proposer<'_> {
         let text = change.map(Change::to_text).transpose().map_err(|why| anyhow!(why))?;
         let mut base = self.base.clone();
         base.signatures.extend(accepted);
-        let request = VoteOnChangeRequest { node: 0, base: base.to_text()?, ballot, change: text };
+        let request = VoteOnChangeRequest {
+            node: 0,
+            base: base.to_text()?,
+            ballot,
+            change: text,
+            ..Default::default()
+        };
         let ask = async |node: NodeId| {
             if by_folder.contains(&node) {
                 let vote = self.vote_for(node, ballot, change);

@@ -46,7 +46,8 @@ pub fn have_accepted(file: &ClusterFile, change: &Change, nodes: [u32; 2]) -> Ch
         (Courier::new(file, Role::Operator, PATIENCE).unwrap(), change.tagged());
     for node in nodes {
         let (base, change) = (file.to_text().unwrap(), change.to_text().ok());
-        let request = VoteOnChangeRequest { node, base, ballot: 5 << 40, change };
+        let request =
+            VoteOnChangeRequest { node, base, ballot: 5 << 40, change, ..Default::default() };
         assert_eq!(block_on(courier.vote(request)).unwrap().accepted, 5 << 40);
     }
     change

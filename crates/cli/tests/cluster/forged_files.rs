@@ -68,7 +68,13 @@ fn a_revoked_token_gives_no_file_to_a_node_that_missed_the_revocation() {
 
     // The true file proves itself, though none of its signers runs.
     let (base, change) = (revoked.to_text().unwrap(), adding("ada-2").to_text().ok());
-    let vote = block_on(ada.vote(VoteOnChangeRequest { node: 2, base, ballot: 1, change }));
+    let vote = block_on(ada.vote(VoteOnChangeRequest {
+        node: 2,
+        base,
+        ballot: 1,
+        change,
+        ..Default::default()
+    }));
     assert!(matches!(vote, Err(Cause::Denied(_))), "{vote:?}");
     assert_eq!(hosts.file("node2").history_digest(), revoked.history_digest());
 }
@@ -102,22 +108,40 @@ fn known_bug_a_node_that_missed_a_revocation_answers_that_token_until_it_reaches
     assert!(answer.is_err(), "a node that is away takes a revoked token");
 }
 
+/// With the revoked token and the key of node0.
+fn is_misled(hosts: &Hosts) -> bool {
+    let (old, change) = (hosts.file("ada"), Change { by: Some("ada".into()), ..adding("ada-2") });
+    let thief = Courier::new(&old, Role::Operator, PATIENCE).unwrap();
+    let (base, text) = (old.to_text().unwrap(), change.to_text().ok());
+    let vote = thief.vote(VoteOnChangeRequest {
+        node: 2,
+        base,
+        ballot: 1,
+        change: text,
+        ..Default::default()
+    });
+    let given = block_on(vote).ok().and_then(|it| EpochSignature::parse(&it.signature));
+    let forged = old.with(&change).unwrap();
+    let stolen = forged.sign(&old.secrets().unwrap().node_signer("node0").unwrap(), 1);
+    let forged = forged.with_signatures(given.into_iter().chain([stolen]));
+    _ = block_on(thief.offer(2, &forged.to_text().unwrap()));
+    hosts.file("node2").history_digest() == forged.history_digest()
+}
+
+#[test]
+fn one_key_and_a_revoked_token_give_no_false_file_to_a_stale_node_of_three() {
+    assert!(!is_misled(&with_a_stale_node()));
+}
+
 #[test]
 #[should_panic(expected = "a stale node follows a thief's file")]
-fn known_bug_one_key_and_a_revoked_token_give_a_false_file_to_a_stale_node_of_three() {
+fn known_bug_one_key_and_a_revoked_token_mislead_a_stale_node_from_that_nodes_address() {
     let is_misled = {
-        let hosts = with_a_stale_node();
-        let (old, change) =
-            (hosts.file("ada"), Change { by: Some("ada".into()), ..adding("ada-2") });
-        let thief = Courier::new(&old, Role::Operator, PATIENCE).unwrap();
-        let (base, text) = (old.to_text().unwrap(), change.to_text().ok());
-        let vote = thief.vote(VoteOnChangeRequest { node: 2, base, ballot: 1, change: text });
-        let given = block_on(vote).ok().and_then(|it| EpochSignature::parse(&it.signature));
-        let forged = old.with(&change).unwrap();
-        let stolen = forged.sign(&old.secrets().unwrap().node_signer("node0").unwrap(), 1);
-        let forged = forged.with_signatures(given.into_iter().chain([stolen]));
-        _ = block_on(thief.offer(2, &forged.to_text().unwrap()));
-        hosts.file("node2").history_digest() == forged.history_digest()
+        let mut hosts = with_a_stale_node();
+        hosts.destroy("node0");
+        hosts.give("node0", &hosts.file("ada"));
+        boot(&mut hosts, 0);
+        is_misled(&hosts)
     };
     assert!(!is_misled, "a stale node follows a thief's file");
 }
@@ -210,7 +234,13 @@ fn the_highest_ballot_that_nodes_take_does_not_hold_off_a_revocation() {
     let ballot = (1 << 63) + (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() << 30);
     for node in 0..3 {
         let base = file.to_text().unwrap();
-        let vote = block_on(courier.vote(VoteOnChangeRequest { node, base, ballot, change: None }));
+        let vote = block_on(courier.vote(VoteOnChangeRequest {
+            node,
+            base,
+            ballot,
+            change: None,
+            ..Default::default()
+        }));
         assert_eq!(vote.unwrap().promised, ballot);
     }
     hosts.run(OPERATOR, "token revoke payer").succeeds();

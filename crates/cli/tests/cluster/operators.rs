@@ -67,7 +67,8 @@ fn no_file_takes_more_memory_than_its_connection_may() {
         ours.clone() + &full("[[pins]]\nepoch=0\ngroup=99\nnode=''\n"),
     ] {
         let (base, change) = (ours.clone(), Some(text.clone()));
-        let vote = pb::VoteOnChangeRequest { node: 0, base, ballot: 1, change };
+        let vote =
+            pb::VoteOnChangeRequest { node: 0, base, ballot: 1, change, ..Default::default() };
         _ = call(&cluster, "/meridian.v1.Admin/VoteOnChange", Some(&operator), vote);
         let offer = pb::OfferClusterFileRequest { text };
         call(&cluster, "/meridian.v1.Admin/OfferClusterFile", Some(&operator), offer).unwrap_err();

@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 use tracing::Instrument;
 
-use super::access::{Denial, caller, require};
+use super::access::{Denial, Permit, caller, require};
 use super::answering::Answering;
 use super::visibility::Fact;
 use crate::{Node, spread};
@@ -51,6 +51,9 @@ impl Queue {
 const RULING_POLL: Duration = Duration::from_millis(20);
 /// A command may be needed just because the disk hangs.
 const RECORDING_WAIT: Duration = Duration::from_secs(1);
+/// Among so few, the votes of nodes that missed a revocation could make a majority with a stolen key. Among many, it
+/// would be dear for each voter to ask all the others.
+const WARY_VOTERS_MAX: usize = 15;
 const RULING_WAIT: Duration = Duration::from_secs(4);
 
 impl Admin {
@@ -61,8 +64,18 @@ impl Admin {
         countersignature: &[u8],
     ) -> Result<(), Status> {
         require(call, Role::Operator)?;
+        let checked = self.check_knows_of_revocations(&caller(call).permit, countersignature);
+        checked.await.map_err(Status::permission_denied)?;
+        require(call, Role::Operator)
+    }
+
+    async fn check_knows_of_revocations(
+        &self,
+        permit: &Permit,
+        countersignature: &[u8],
+    ) -> Result<(), String> {
         let cluster = self.0.cluster.load_full();
-        if let Some((keys, token)) = self.0.keys().zip(caller(call).permit.hash)
+        if let Some((keys, token)) = self.0.keys().zip(permit.hash)
             && cluster.wants_proof()
             && !keys.verifier.is_countersigned(&cluster.id, &token, countersignature)
             && !spread::has_the_newest_file(&self.0).await
@@ -71,12 +84,12 @@ impl Admin {
                 [] => "run the command with the cluster's `ca.key` in your folder of secrets",
                 _ => "copy your `ca.pem` to this node, which does not trust your `ca.key` yet",
             };
-            return Err(Status::permission_denied(format!(
+            return Err(format!(
                 "too few nodes confirm that this node has the newest cluster file, so it cannot tell \
                  whether the token has been revoked. Start them, or {remedy}"
-            )));
+            ));
         }
-        require(call, Role::Operator)
+        Ok(())
     }
 
     /// Before the command acts.
@@ -308,7 +321,8 @@ impl pb::admin_server::Admin for Admin {
     ) -> Result<Response<pb::VoteOnChangeReply>, Status> {
         require(&call, Role::Operator)?;
         let permit = caller(&call).permit;
-        let pb::VoteOnChangeRequest { node, base, ballot, change } = call.into_inner();
+        let pb::VoteOnChangeRequest { node, base, ballot, change, countersignature } =
+            call.into_inner();
         if node != u32::from(self.0.id) {
             return Err(Status::failed_precondition("another node has its address"));
         }
@@ -328,6 +342,14 @@ impl pb::admin_server::Admin for Admin {
             Ok(base) => {
                 // The base may have brought the token's revocation.
                 permit.check_live()?;
+                if change.is_some()
+                    && self.0.cluster.load().epoch == base.epoch
+                    && base.active_nodes().count() <= WARY_VOTERS_MAX
+                {
+                    let checked = self.check_knows_of_revocations(&permit, &countersignature);
+                    checked.await.map_err(Status::failed_precondition)?;
+                    permit.check_live()?;
+                }
                 self.1
                     .saving
                     .in_turn(self.0.clone().vote(base, ballot, change, permit.name.clone()))
