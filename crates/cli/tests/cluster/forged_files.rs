@@ -5,7 +5,7 @@ use meridian_client::{Cause, Client, Courier, Error, Options, Role};
 use meridian_cluster::{
     Change, ClusterFile, EpochSignature, Grant, LocalLayout, Revocation, epoch_of, new_token,
 };
-use meridian_fleet::{Goal, PATIENCE, block_on};
+use meridian_fleet::{Goal, PATIENCE, block_on, disk};
 
 use crate::agreeing::have_accepted;
 use crate::harness::eventually;
@@ -138,7 +138,7 @@ fn one_key_and_a_revoked_token_give_no_false_file_to_a_stale_node_of_three() {
 fn known_bug_one_key_and_a_revoked_token_mislead_a_stale_node_from_that_nodes_address() {
     let is_misled = {
         let mut hosts = with_a_stale_node();
-        hosts.destroy("node0");
+        disk::erase(&hosts.data("node0")).unwrap();
         hosts.give("node0", &hosts.file("ada"));
         boot(&mut hosts, 0);
         is_misled(&hosts)
