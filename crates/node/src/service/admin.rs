@@ -64,7 +64,8 @@ impl Admin {
         countersignature: &[u8],
     ) -> Result<(), Status> {
         require(call, Role::Operator)?;
-        let checked = self.check_knows_of_revocations(&caller(call).permit, countersignature);
+        let permit = caller(call).permit;
+        let checked = self.check_knows_of_revocations(&permit, countersignature);
         checked.await.map_err(Status::permission_denied)?;
         require(call, Role::Operator)
     }
