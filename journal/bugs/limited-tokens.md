@@ -11,6 +11,7 @@
 | `find` never answered if a million hidden operations had the key. | A page could end only on a visible row. | `find_gives_an_empty_page_that_names_no_hidden_operation` |
 
 In looking for more we found that a refund's errors told of a hidden original, and that `wrong_currency` gave a hidden wallet's currency.
+At first we listed the errors of a refund that must be hidden. A tester then read a hidden transfer's payees from `wrong_currency`, which plans had just begun to give. Now only listed errors are shown (`a_refund_tells_nothing_of_an_original_that_the_token_may_not_see`).
 
 **The fix.** [One rule](../what-a-token-sees.md) decides all of these. `find` drops hidden operations as the groups' pages come, and ends a page after 32,768 of them or 0.7 s, at a round time that names none.
 

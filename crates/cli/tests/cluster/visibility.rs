@@ -211,12 +211,13 @@ fn a_refund_tells_nothing_of_an_original_that_the_token_may_not_see() {
     cluster.pay(1, &[(1, -5), (2, 5)]);
     let mut till = Sender::new(&cluster, TILL);
     for (id, payee) in [(1, 1), (1, 2), (1, 3), (2, 1)] {
-        let (legs, refunds) = (asked(&[(1000, -1), (payee, 1)]), Some(Identity { owner: 1, id }));
-        till.is_told(
-            1000,
-            &Kind::Transfer { legs, refunds, is_privileged: false },
-            Invalid::Hidden,
-        );
+        for currency in [None, "XXX".parse().ok()] {
+            let mut legs = asked(&[(1000, -1), (payee, 1)]);
+            legs.iter_mut().for_each(|it| it.currency = currency);
+            let refunds = Some(Identity { owner: 1, id });
+            let refund = Kind::Transfer { legs, refunds, is_privileged: false };
+            till.is_told(1000, &refund, Invalid::Hidden);
+        }
     }
 }
 

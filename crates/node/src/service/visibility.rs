@@ -117,25 +117,17 @@ impl Permit {
 
     fn redact_error(&self, request: Option<&Transfer>, why: Invalid) -> Invalid {
         let original = request.and_then(Transfer::original);
+        let hides_original = original.is_some_and(|it| !self.may_see(Fact::Wallet(it.owner)));
         match why {
-            Invalid::Overflow { wallet } if !self.may_see(objection(request, wallet)) => {
-                Invalid::Hidden
-            }
+            Invalid::Overflow { wallet } if self.may_see(objection(request, wallet)) => why,
+            Invalid::Overflow { .. } => Invalid::Hidden,
+            Invalid::UnknownWallet { .. } => why,
+            // Any other may come from the plan, and tell whether the original exists or who has a leg in it.
+            _ if hides_original => Invalid::Hidden,
             Invalid::WrongCurrency { wallet, expected, .. }
                 if !self.may_see(Fact::Wallet(wallet)) =>
             {
                 Invalid::OtherCurrency { wallet, expected }
-            }
-            // Which of these it is tells whether the original exists, and who paid whom in it.
-            Invalid::UnknownHold
-            | Invalid::UnknownTransfer
-            | Invalid::LegNotAllowed { .. }
-            | Invalid::LegsNeeded
-            | Invalid::OwnerNotALeg { .. }
-            | Invalid::UnbalancedCurrency { .. }
-                if original.is_some_and(|it| !self.may_see(Fact::Wallet(it.owner))) =>
-            {
-                Invalid::Hidden
             }
             _ => why,
         }
