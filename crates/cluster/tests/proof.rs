@@ -154,10 +154,10 @@ fn whoever_passes_on_an_epoch_cannot_redirect_its_new_node() {
     let edits = vec!["node3.port=9000".parse().unwrap()];
     let moved = voted(&added, &Change { edits, ..Change::default() }, &[0, 1]);
     for sound in [added, moved] {
-        let (mut forged, elsewhere) = (sound.clone(), Address::new("thief.example", 1));
-        (forged.nodes[3].api, forged.nodes[3].peer) = (elsewhere.clone(), elsewhere.clone());
+        let (mut forged, elsewhere) = (sound.clone(), |port| Address::new("thief.example", port));
+        (forged.nodes[3].api, forged.nodes[3].peer) = (elsewhere(1), elsewhere(2));
         assert_eq!(taken(&base, &forged, &[]).unwrap().nodes[3], sound.nodes[3]);
-        forged.nodes[3].added_at.as_mut().unwrap()[1] = elsewhere;
+        forged.nodes[3].added_at.as_mut().unwrap()[1] = elsewhere(2);
         assert!(taken(&base, &forged, &[]).is_none());
     }
 }
