@@ -323,6 +323,27 @@ def test_a_sink_whose_place_is_lost_stops_and_names_the_cursor_to_go_on_from(
     check(ledger, broker, loss, "--after", after, "--until", until)
 
 
+def test_parts_that_have_lost_their_places_each_go_on_after_their_own_last_event(
+    ledger: Ledger, broker: Broker
+) -> None:
+    broker.create("shared", 2)
+    sink, after = ("feed", "--to", broker.url("shared"), "--until", "now", "--part"), ledger.now()
+    ledger.pay(200)
+    for part in "0/2", "1/2":
+        ledger.run(*sink, part, "--after", after)
+    broker.wait_for("shared", 200)
+    broker.admin.delete_topics(["shared.cursors"])["shared.cursors"].result(PATIENCE)
+    wait_until("it is gone", lambda: not broker.partitions("shared.cursors"))
+    ledger.pay(200)
+    # For the second, every partition ends with an event that the first one's place covers.
+    for part in "0/2", "1/2":
+        said = ledger.run(*sink, part, "--after", after, code=1)
+        ledger.run(*sink, part, "--after", said.split()[-1])
+    broker.wait_for("shared", 400)
+    due = ledger.events("--after", after, "--until", "now")
+    assert sorted(it["id"] for it in broker.read("shared")[1]) == sorted(it["id"] for it in due)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a new sink")
 def test_known_bug_a_sink_of_which_kafka_has_no_trace_left_skips_events(
     ledger: Ledger, broker: Broker

@@ -26,7 +26,7 @@ use rdkafka::producer::BaseRecord;
 
 use self::epoch::{Connected, Epoch};
 use self::pace::Pace;
-use self::places::{Places, Saved};
+use self::places::{LOST_KEY, Places, Saved};
 use self::retries::{Retries, code_of};
 use self::settings::Settings;
 use self::topics::Topics;
@@ -167,24 +167,17 @@ impl Kafka {
 
     /// It has no place, which may be because Kafka has deleted that.
     fn prove_it_is_new(&mut self, places: &Places, options: &KafkaOptions) -> Result<()> {
-        let mut strays = self.retry(|it| {
-            let (reader, topic) = (it.settings.reader(&it.id)?, &it.topics.events);
-            let lasts = (0..it.partitions).map(|it| places::last_event(&reader, topic, it));
-            (lasts.filter_map(Result::transpose).collect::<Result<Vec<_>, _>>())
-                .with_context(|| format!("cannot read the end of `{topic}`"))
-        })?;
-        strays.retain(|it| !places.covers(*it));
-        if !strays.is_empty() {
-            // Another sink may have written them since.
-            let places = self.retry(Self::begin_epoch)?;
-            strays.retain(|it| !places.covers(*it));
+        if !places.has_lost_records {
+            let lasts = self.last_events(None)?;
+            let are_covered = |places: &Places| lasts.iter().all(|&it| places.covers(it));
+            // Another sink may have written them since the places were read.
+            if are_covered(places) || are_covered(&self.retry(Self::begin_epoch)?) {
+                return Ok(());
+            }
+            self.retry(Self::mark_loss)?;
         }
-        if strays.is_empty() && !places.has_lost_its_start {
-            return Ok(());
-        }
-        let own =
-            strays.into_iter().filter(|it| it.origin().is_some_and(|it| it.0 == options.part));
-        let last = own.max_by_key(|it| it.position());
+        let lasts = self.last_events(Some(options.part))?.into_iter();
+        let last = lasts.filter(|&it| !places.covers(it)).max_by_key(|it| it.position());
         if options
             .after
             .is_some_and(|after| last.is_none_or(|it| it.position() <= after.position()))
@@ -194,7 +187,9 @@ impl Kafka {
         let Topics { events, cursors } = &self.topics;
         let advice = match last {
             Some(last) => {
-                format!("To go on after the last event in `{events}`, give --after {last}")
+                format!(
+                    "To go on after the last event of its part in `{events}`, give --after {last}"
+                )
             }
             None => format!("Give --after with the cursor of the last event that `{events}` got"),
         };
@@ -203,6 +198,26 @@ impl Kafka {
              That topic needs cleanup.policy=compact. {advice}",
             self.id
         )
+    }
+
+    /// As [`places::last_event`], for each partition.
+    fn last_events(&mut self, part: Option<Partition>) -> Result<Vec<Cursor>> {
+        self.retry(|it| {
+            let (reader, topic) = (it.settings.reader(&it.id)?, &it.topics.events);
+            let lasts = (0..it.partitions).map(|it| places::last_event(&reader, topic, it, part));
+            (lasts.filter_map(Result::transpose).collect::<Result<_, _>>())
+                .with_context(|| format!("cannot read the end of `{topic}`"))
+        })
+    }
+
+    fn mark_loss(&mut self) -> Result<()> {
+        if self.epoch.is_none() {
+            self.begin_epoch()?;
+        }
+        let transaction = self.epoch.take().expect("one has begun").begin()?;
+        let marker = Saved::record(&self.topics.cursors, LOST_KEY, "", self.partitions);
+        self.epoch = transaction.commit_with(marker)?.epoch;
+        Ok(())
     }
 
     fn transact(&mut self, epoch: Epoch, records: &[Record], place: Cursor) -> Result<()> {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use meridian_api::Cursor;
+use meridian_model::feed::Partition;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::message::{BorrowedMessage, Header, Headers, OwnedHeaders};
@@ -21,6 +22,8 @@ use super::log::Log;
 const SILENCE_MAX: Duration = Duration::from_secs(120);
 /// On a cursor: over how many partitions the sink spreads its keys. Release 0.5.0 did not write it.
 const PARTITIONS_HEADER: &str = "partitions";
+/// Left by a sink that has found events with no place. Once it writes on, the others could not find those.
+pub const LOST_KEY: &str = "lost";
 
 pub struct Saved {
     pub offset: i64,
@@ -54,8 +57,8 @@ impl Saved {
 pub struct Places {
     /// The last committed record under each key.
     pub by_key: BTreeMap<String, Saved>,
-    /// Compaction leaves a topic's first offset at 0, and deletion does not.
-    pub has_lost_its_start: bool,
+    /// Compaction leaves a topic's first offset at 0, and deletion does not. Or a sink has left [`LOST_KEY`].
+    pub has_lost_records: bool,
 }
 
 impl Places {
@@ -75,7 +78,8 @@ impl Places {
                 None => by_key.remove(&key),
             };
             if record.offset() >= marker {
-                return Ok(Self { by_key, has_lost_its_start: first > 0 });
+                let has_lost_records = first > 0 || by_key.contains_key(LOST_KEY);
+                return Ok(Self { by_key, has_lost_records });
             }
             deadline = Instant::now() + SILENCE_MAX;
         }
@@ -88,35 +92,48 @@ impl Places {
 
     /// Whether some sink's place accounts for this event being in the topic. If none does, one has been lost.
     pub fn covers(&self, event: Cursor) -> bool {
-        let part = |cursor: Cursor| cursor.origin().map(|it| it.0);
         let mut cursors = self.by_key.values().filter_map(|it| it.text.parse::<Cursor>().ok());
         cursors.any(|it| {
-            it.position() >= event.position() && (part(it).is_none() || part(it) == part(event))
+            it.position() >= event.position()
+                && (part_of(it).is_none() || part_of(it) == part_of(event))
         })
     }
 }
 
-/// The cursor of the partition's last committed record, if that is an event.
+/// The cursor of the partition's last committed event of that part, however far back that is.
+/// With no part it looks only at the last committed record, which may be no event.
 pub fn last_event(
     reader: &BaseConsumer<Log>,
     topic: &str,
     partition: i32,
+    part: Option<Partition>,
 ) -> KafkaResult<Option<Cursor>> {
     let first = offset_at(reader, topic, partition, Offset::Beginning)?;
     let end = offset_at(reader, topic, partition, Offset::End)?;
-    let (mut from, mut last) = (end, None);
-    // It looks ever further back, past the records of aborted transactions.
-    while last.is_none() && from > first {
-        from = first.max(end - 16 * (end - from + 1));
+    let (mut until, mut last) = (end, None);
+    while last.is_none() && until > first {
+        let from = first.max(end - 16 * (end - until + 1));
         assign(reader, topic, partition, from)?;
         while let Some(record) = next(reader, Instant::now() + SILENCE_MAX)?
-            && record.offset() < end
+            && record.offset() < until
         {
-            last = Some(record.payload().unwrap_or_default().to_vec());
+            let cursor = cursor_in(&record);
+            if part.is_none() || cursor.and_then(part_of) == part {
+                last = Some(cursor);
+            }
         }
+        until = from;
     }
-    let event = last.and_then(|it| serde_json::from_slice::<serde_json::Value>(&it).ok());
-    Ok(event.and_then(|it| it["cursor"].as_str()?.parse().ok()))
+    Ok(last.flatten())
+}
+
+fn cursor_in(record: &BorrowedMessage) -> Option<Cursor> {
+    let event: serde_json::Value = serde_json::from_slice(record.payload()?).ok()?;
+    event["cursor"].as_str()?.parse().ok()
+}
+
+fn part_of(cursor: Cursor) -> Option<Partition> {
+    cursor.origin().map(|it| it.0)
 }
 
 /// The library's `fetch_watermarks` asks for both ends, and if one request fails it gives the other's answer twice.
