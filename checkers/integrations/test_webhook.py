@@ -208,15 +208,18 @@ def test_a_sink_is_split_only_where_no_event_can_come_again_under_another_cursor
     ledger: Ledger, receiver: ThreadingHTTPServer
 ) -> None:
     after = ledger.now()
-    ledger.run(*receiver.sink, "--after", after, "--until", "now")
-    before = receiver.cursor.read_text()
     ledger.pay(50)
-    ledger.run(*receiver.sink, "--until", "now")
-    # As if it had been killed before it saved.
-    receiver.cursor.write_text(before)
+    # It stops with only its start saved, and the receiver has the first request all the same.
+    receiver.codes = itertools.chain([410], receiver.codes)
+    ledger.run(*receiver.sink, "--after", after, code=1)
+    receiver.requests[-1] = (*receiver.requests[-1][:-1], 204)
+    before = receiver.cursor.read_text()
     assert "--part 0/1" in ledger.run(*receiver.sink, "--part", "0/2", "--until", "now", code=1)
+    fresh = *receiver.sink[:-1], receiver.cursor.with_name("new"), "--after", before.strip()
+    assert "--part 0/1" in ledger.run(*fresh, "--part", "0/2", "--until", "now", code=1)
 
     ledger.run(*receiver.sink, "--until", (split := ledger.now()))
+    assert "beyond --until" in ledger.run(*receiver.sink, "--until", after, code=1)
     ledger.pay(50)
     for part in "0/2", "1/2":
         receiver.cursor.unlink()

@@ -121,14 +121,23 @@ impl Feed {
             Some(Start::Cursor(cursor)) => Some(cursor),
             _ => None,
         };
+        let is_webhook = matches!(target, Target::Webhook(_));
         let sink = self.delivery.open(target, self.part, after, self.session.timeout).await?;
+        if is_webhook && let Some(cursor) = sink.saved().or(after) {
+            check_part(cursor, self.part)?;
+        }
         let Some(cursor) = sink.saved() else {
             return self.delivery.run(client, asked, &self.kinds, sink).await;
         };
         let saved = (client.feed_after(cursor, self.part))
             .map_err(|error| rejected_place(error, cursor, client, restored))?;
-        check_part(cursor, self.part)?;
         eprintln!("going on from its saved place, at {}", date(saved.after.timestamp));
+        // Its successors would start from that time.
+        let reached = saved.after.timestamp;
+        anyhow::ensure!(
+            asked.until.is_none_or(|until| reached <= until),
+            "the sink has already delivered beyond --until, up to {reached}\nGive that time or a later one."
+        );
         let query = Query { until: asked.until, ..saved };
         if query.is_finished() {
             return Ok(());

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use meridian_client::{Client, Cursor, Error};
-use meridian_model::feed::{Event, Kind, Partition, Query};
+use meridian_model::feed::{Event, History, Kind, Partition, Query};
 use meridian_model::{Invalid, Position, WalletId};
 use meridian_sinks::{Kafka, KafkaOptions, Record, Sink, Webhook, WebhookOptions};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 use tokio::sync::mpsc;
 
 use super::content::ALL_WALLETS;
@@ -82,8 +82,14 @@ impl std::str::FromStr for Target {
     }
 }
 
-/// The records of some events, and the place after those.
-type Page = (Vec<Record>, Cursor);
+struct Page {
+    /// The place before them, in a new sink's first page. It is saved first, or a restart would take `--after now`
+    /// anew, and leave a gap.
+    start: Option<Cursor>,
+    records: Vec<Record>,
+    /// The place after them.
+    reached: Cursor,
+}
 
 impl Delivery {
     pub async fn open(
@@ -139,10 +145,10 @@ impl Delivery {
         sink: Box<dyn Sink>,
     ) -> Result<()> {
         let (pages, waiting) = mpsc::channel(PAGES_WAITING);
-        let start = sink.saved().is_none().then(|| client.feed_start(query));
-        let mut delivering = tokio::task::spawn_blocking(move || deliver(sink, start, waiting));
+        let is_new = sink.saved().is_none();
+        let mut delivering = tokio::task::spawn_blocking(move || deliver(sink, waiting));
         let read = tokio::select! {
-            read = self.read(client, query, kinds, pages) => read,
+            read = self.read(client, query, kinds, is_new, pages) => read,
             failed = &mut delivering => return failed?,
         };
         delivering.await?.and(read)
@@ -153,6 +159,7 @@ impl Delivery {
         client: &Client,
         query: Query,
         kinds: &Kinds,
+        mut is_new: bool,
         pages: mpsc::Sender<Page>,
     ) -> Result<()> {
         let (mut feed, mut sent_at) = (client.feed(query), None::<Instant>);
@@ -183,8 +190,13 @@ impl Delivery {
             let last = events.last().context("a page has an event")?;
             let is_due = sent_at.is_none_or(|at| at.elapsed() > IDLE_SAVE_GAP);
             if !records.is_empty() || is_due || query.resumed(last).is_finished() {
+                let start = match std::mem::take(&mut is_new) {
+                    true => Some(start_of(client, query, &events[0]).await.map_err(explain)?),
+                    false => None,
+                };
+                let reached = client.feed_cursor(query, last);
                 // If the sink has failed, it says why.
-                let _ = pages.send((records, client.feed_cursor(query, last))).await;
+                let _ = pages.send(Page { start, records, reached }).await;
                 sent_at = Some(Instant::now());
             }
         }
@@ -248,8 +260,8 @@ pub fn check_part(saved: Cursor, part: Partition) -> Result<()> {
         return Ok(());
     };
     Err(anyhow!(
-        "the saved place is that of --part {}/{}, so events could come again under other cursors\n\
-         Run that sink up to a time with --until, and start each part with that time as --after and a new --cursor-file.",
+        "the cursor is that of --part {}/{}, so events could come again under other cursors\n\
+         Stop that sink, then run it with a present time as --until, and start each part with that time as --after and a new --cursor-file.",
         whole.index(),
         whole.count()
     ))
@@ -287,18 +299,31 @@ pub fn rejected_place(
     )
 }
 
-/// A new sink saves its `start` first, or a restart would take `--after now` anew, and leave a gap.
-/// It does so only once a node has accepted that start.
-fn deliver(
-    mut sink: Box<dyn Sink>,
-    mut start: Option<Cursor>,
-    mut waiting: mpsc::Receiver<Page>,
-) -> Result<()> {
+/// Where the query starts, as a cursor that names its part. That takes the digest of the losses below it.
+async fn start_of(client: &Client, query: Query, first: &Event) -> Result<Cursor, Error> {
+    let (at, none) = (query.after.timestamp, History::default());
+    let mut history =
+        query.history.or((first.history == none || at == Timestamp::ZERO).then_some(none));
+    while history.is_none() {
+        let instant = Query::after_time(at - Span::NANOSECOND);
+        match client
+            .feed(Query { partition: query.partition, until: Some(at), ..instant })
+            .next()
+            .await
+        {
+            Err(Error::Refused(_)) => tokio::time::sleep(OUTAGE_GAP).await,
+            events => history = events?.and_then(|it| Some(it.last()?.history)),
+        }
+    }
+    Ok(client.feed_start(Query { history, ..query }))
+}
+
+fn deliver(mut sink: Box<dyn Sink>, mut waiting: mpsc::Receiver<Page>) -> Result<()> {
     let mut pages = Vec::new();
     while waiting.blocking_recv_many(&mut pages, PAGES_WAITING) > 0 {
-        start.take().map_or(Ok(()), |start| sink.deliver(&[], start))?;
-        let reached = pages[pages.len() - 1].1;
-        sink.deliver(&Vec::from_iter(pages.drain(..).flat_map(|page| page.0)), reached)?;
+        pages[0].start.map_or(Ok(()), |start| sink.deliver(&[], start))?;
+        let reached = pages[pages.len() - 1].reached;
+        sink.deliver(&Vec::from_iter(pages.drain(..).flat_map(|page| page.records)), reached)?;
     }
     Ok(())
 }

@@ -108,6 +108,29 @@ fn a_resend_or_lookup_after_a_write_off_is_told_that_its_transfer_is_half_applie
 }
 
 #[test]
+fn a_sink_that_starts_from_a_time_after_a_write_off_saves_a_start_that_it_can_go_on_from() {
+    let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();
+    cluster.fleet.kill(&survivor).unwrap();
+    write_off(&mut cluster, [&one, &two], &survivor);
+    let after = cluster.pay(2, &[(PAYER, -1), (bob, 1)]).timestamp;
+    let [secret, file] = ["secret", "cursor"].map(|it| cluster.folder().join(it));
+    std::fs::write(&secret, "A".repeat(40)).unwrap();
+    // It takes a connection and never answers, so the place stays at the start.
+    let receiver = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    cluster.pay(3, &[(PAYER, -1), (bob, 1)]);
+    let mut sink = cluster.fleet.command("feed");
+    sink.args(["--to", &format!("http://{}", receiver.local_addr().unwrap())]);
+    sink.args(["--after", &after.to_string(), "--secret-file"]).arg(secret);
+    let mut sink = sink.arg("--cursor-file").arg(&file).spawn().unwrap();
+    eventually("it has saved its start", || file.exists());
+    sink.kill().unwrap();
+    sink.wait().unwrap();
+    let start = std::fs::read_to_string(file).unwrap();
+    let rest = cluster.run(&format!("feed --timeout 2m --until now --after {}", start.trim()));
+    assert!(start.starts_with('f') && rest.succeeds().contains("id 3"), "{start}");
+}
+
+#[test]
 #[should_panic(expected = "history that the cluster has lost")]
 fn known_bug_a_write_off_that_loses_nothing_ends_a_feed() {
     let (mut cluster, [one, two, survivor], _) = start_with_groups_apart();
