@@ -74,6 +74,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [slices](slices.md): reads as slices, and transfers as sections, at the front.
 - [wallet-limits](wallet-limits.md): caps, and limits on debits in a window.
 - [sections](sections.md): the log and the leaders work by the block.
+- [precedence](precedence.md): who goes first on a wallet.
+- [sums-of-debits](sums-of-debits.md): sums of debits, and a budget for each turn.
 
 **The clock**
 - [reference-time](reference-time.md): where true time came from at first.
@@ -106,6 +108,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [one-mode-of-time](one-mode-of-time.md): one mode of time, and the way to it from 0.4.0.
 - [masters-in-the-nodes](masters-in-the-nodes.md): masters inside the nodes, and how they move.
 - [a-shorter-commit-wait](a-shorter-commit-wait.md): what the slewing clock gained for callers.
+- [time-without-history](time-without-history.md): time without a history of steps.
+- [placing-the-masters](placing-the-masters.md): the masters as a quorum like a group's.
 
 **Replication and recovery**
 - [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
@@ -153,6 +157,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [screens](screens.md): one filter for all of a book's runs.
 - [merges-by-windows](merges-by-windows.md): merging many rows at a time.
 - [unsaved-tallies](unsaved-tallies.md): a list in place of a tree.
+- [memory-budget](memory-budget.md): memory as a budget.
+- [backups-that-look-alike](backups-that-look-alike.md): two backups that no check can tell from sound ones.
 
 **The node**
 - [engine-in-parts](engine-in-parts.md): the engine as six crates, and what each may borrow of a lane.
@@ -216,6 +222,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [http-and-json](http-and-json.md): the API as HTTP and JSON, and a TypeScript client.
 - [sinks](sinks.md): events to Kafka and webhooks.
 - [export](export.md): exports and totals.
+- [kafka-epochs](kafka-epochs.md): Kafka's transactions, when requests come late.
+- [what-a-token-sees](what-a-token-sees.md): what a limited token sees.
 
 **Measurements**
 - [load-generator](load-generator.md): a load that cannot hide a stall.

@@ -31,6 +31,14 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [declined-draws-kept-the-turn](declined-draws-kept-the-turn.md) †: a declined refund kept its original's turn.
 - [half-applied-marks](half-applied-marks.md): what a write-off left half applied was told wrongly.
 - [refused-captures-read-every-wallet](refused-captures-read-every-wallet.md): refused captures read every held wallet.
+- [wrong-currency-spoiled-a-hold](wrong-currency-spoiled-a-hold.md): an invalid capture spoiled the next valid one.
+- [limits-read-every-posting](limits-read-every-posting.md): a limit on debits stalled every node.
+- [one-step-stopped-a-wallet](one-step-stopped-a-wallet.md): one stuck or hopeless step stopped a wallet.
+- [reference-after-many-raises](reference-after-many-raises.md): a hold's lines lost their reference at its 17th replacement.
+- [hold-captured-in-full](hold-captured-in-full.md): a hold that was captured in full was called settled.
+- [second-freeze](second-freeze.md): a second freeze lifted the first.
+- [reads-beside-a-stopped-group](reads-beside-a-stopped-group.md): three reads waited for a stopped group that they did not need.
+- [unchecked-sums](unchecked-sums.md): sums were not checked in the release build.
 
 ## The store
 - [two-bits-in-a-filter](two-bits-in-a-filter.md): two flipped bits in a filter paid a transfer twice.
@@ -64,6 +72,8 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [moves-waited-for-the-store](moves-waited-for-the-store.md): a move waited for the archive's store.
 - [replica-given-up-for-an-object](replica-given-up-for-an-object.md): a replica gave up its vote for one bad object.
 - [leader-without-the-store](leader-without-the-store.md) †: a node that alone could not reach the archive's store kept the lead.
+- [wide-replacement](wide-replacement.md): the replacement of a wide hold ended every node.
+- [memory-was-not-counted](memory-was-not-counted.md): wide payouts and open holds ran nodes out of memory.
 
 ## Backups, restores and cursors
 - [audit-shortened-a-series](audit-shortened-a-series.md): a write-off during an audit cut a minute off the backup.
@@ -94,6 +104,12 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [mixed-series-of-an-old-writer](mixed-series-of-an-old-writer.md) †: a series that mixed two histories was restored.
 - [verify-passed-a-shortened-series](verify-passed-a-shortened-series.md): `verify` passed an older series that had lost its end.
 - [hosts-restored-different-times](hosts-restored-different-times.md) †: hosts that had restored different times formed one cluster.
+- [absence-proved-after-a-restore](absence-proved-after-a-restore.md): a receipt proved that a confirmed payment was absent.
+- [receipts-behind-a-changed-seal](receipts-behind-a-changed-seal.md): intact seals gave no receipts, and `verify` left out what was signed.
+- [backup-status-ignored-an-end](backup-status-ignored-an-end.md): `backup status` named a time that could not be restored.
+- [backup-unreadable-later-segment](backup-unreadable-later-segment.md): one unreadable segment blocked the restore of all earlier times.
+- [limited-statement-looked-complete](limited-statement-looked-complete.md): a statement that its limit cut short looked complete.
+- [watermark-of-an-empty-partition](watermark-of-an-empty-partition.md): a partition without groups sent a watermark from the future.
 
 ## The references, and one machine's clock
 For the rules as they stand, see clock.md.
@@ -159,6 +175,10 @@ For the rules as they stand, see Joining.
 - [lone-machine-with-late-masters](lone-machine-with-late-masters.md): a frozen machine bore out one whose masters were late to step.
 - [small-step-paused-for-seven-seconds](small-step-paused-for-seven-seconds.md): a small step paused all regions for over 7 s.
 - [successor-on-an-old-file](successor-on-an-old-file.md): a successor with an old cluster file told a time that was forgotten.
+- [added-regions-founded-a-time](added-regions-founded-a-time.md): two added regions began a time of their own.
+- [offset-given-back-alone](offset-given-back-alone.md): a master gave a step back that its peers had not had.
+- [liar-among-sourceless-masters](liar-among-sourceless-masters.md): a two-faced liar parted three masters that had no sources.
+- [masters-that-all-went-back](masters-that-all-went-back.md): two sleepers believed masters that had all gone back.
 
 ## Clocks that did not serve
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
@@ -179,6 +199,14 @@ For the rules as they stand, see Joining.
 - [return-taken-for-a-leap](return-taken-for-a-leap.md): a clock that had been far behind took its return for a leap.
 - [brief-leap-kept-a-node-out](brief-leap-kept-a-node-out.md): a node that was an hour ahead for a second stayed out for the hour.
 - [never-ready-far-apart](never-ready-far-apart.md): three nodes that were far apart never became ready.
+- [even-masters-drifted-apart](even-masters-drifted-apart.md): an even number of masters without sources drifted apart.
+- [stepping-source-blocked-a-restart](stepping-source-blocked-a-restart.md): one source that kept stepping blocked the restart of the time.
+- [two-witnesses-split-four-masters](two-witnesses-split-four-masters.md): two witnesses split four masters for good.
+- [settle-beside-a-dead-master](settle-beside-a-dead-master.md): `--settle` did nothing beside a dead master.
+- [masters-not-counted](masters-not-counted.md): payments stopped after faults that the cluster was said to survive.
+- [new-master-raised-the-quorum](new-master-raised-the-quorum.md): a master that could not serve yet raised the quorum.
+- [retired-regions-masters](retired-regions-masters.md): after a power cut, masters waited for a retired region.
+- [offset-lost-in-the-upgrade](offset-lost-in-the-upgrade.md): the upgrade dropped `time_offset_s` on hosts with only a master.
 
 ## A restored machine that went unnoticed
 For the rules as they stand, see [Restored machines](../../docs/replication.md#restored-machines).
@@ -225,6 +253,7 @@ For the rules as they stand, see [Restored machines](../../docs/replication.md#r
 - [tail-between-write-offs](tail-between-write-offs.md): a second write-off lost a tail that the first had dropped.
 - [uncounted-entries](uncounted-entries.md): a write-off passed over entries that a former leader had dropped as uncounted.
 - [two-former-leaders](two-former-leaders.md): two former leaders left a write-off to each other.
+- [second-entry-committed-by-a-vote](second-entry-committed-by-a-vote.md): an election committed a restored leader's second entry.
 
 ## Stops that came of guarding against restores
 - [proof-thrown-away](proof-thrown-away.md) †: a good proof that was thrown away.
@@ -325,6 +354,9 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [late-draw-counted-twice](late-draw-counted-twice.md) †: a refund whose leg was posted late counted twice.
 - [voided-hold-came-back](voided-hold-came-back.md) †: a lost hold came back after its void, and was captured.
 - [captures-lost-in-turn](captures-lost-in-turn.md) †: two write-offs let captures exceed their hold, and a returning disk let a resend pay twice.
+- [lost-ends-of-holds](lost-ends-of-holds.md): the lost end of a hold was counted wrongly, in two ways.
+- [lost-draw-in-a-tie](lost-draw-in-a-tie.md): a lost refund was paid twice if a payment shared its timestamp.
+- [export-after-a-write-off](export-after-a-write-off.md): an export listed legs that were never posted.
 
 ## Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
@@ -384,6 +416,12 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [small-faults-of-commands](small-faults-of-commands.md): four small faults of commands and documents.
 - [console-beside-a-retired-node](console-beside-a-retired-node.md): consoles raised false alarms beside a drained node.
 - [status-waits-for-a-stranger](status-waits-for-a-stranger.md): `status` hangs behind a starved process of the host.
+- [migrate-locked-itself-out](migrate-locked-itself-out.md): `migrate --dir` locked itself out.
+- [console-told-wrongly](console-told-wrongly.md): the console's search told three things wrongly.
+- [import-from-a-pipe](import-from-a-pipe.md): `import` from a pipe paid nobody, and exited with 0.
+- [import-over-a-slow-link](import-over-a-slow-link.md): `import` never ended over a slow link.
+- [export-drafts](export-drafts.md): an export left hidden files of payments, and widened a mode.
+- [export-misread](export-misread.md): readers of an exported CSV changed its text.
 
 ## Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -453,6 +491,14 @@ For the rules as they stand, see [policy.md](../../docs/policy.md#a-sick-node).
 - [token-beside-new-nodes](token-beside-new-nodes.md): a token was added without its secret, beside new nodes that had not started.
 - [token-files-in-clients](token-files-in-clients.md): two faults of the clients' token files.
 - [leap-expired-tokens](leap-expired-tokens.md): a leap that no node followed expired valid tokens.
+- [limited-tokens](limited-tokens.md): a token with `--reads` learnt of other wallets.
+- [revocation-not-saved](revocation-not-saved.md): `token revoke` succeeded although one node of three had saved it.
+- [full-cluster-file](full-cluster-file.md): tokens filled the cluster file, and then none could be revoked.
+- [invitation-used-twice](invitation-used-twice.md): a used invitation worked again after an old disk.
+- [token-errors-look-like-outages](token-errors-look-like-outages.md): trouble with a token looked like an outage.
+- [revoked-host-told-of-an-epoch](revoked-host-told-of-an-epoch.md): a revoked host could tell the masters of an epoch that does not exist.
+- [unsigned-addresses](unsigned-addresses.md): whoever passed on an epoch could redirect its new nodes.
+- [stale-voter-signed](stale-voter-signed.md): one stolen key and a revoked token gave a stale node a false file (partly open).
 
 ## Callers
 For the rules as they stand, see [api.md](../../docs/api.md#limits).
@@ -488,6 +534,31 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [wide-lookups](wide-lookups.md): lookups of wide operations stopped other payers.
 - [exports-stayed-on-a-cut-off-node](exports-stayed-on-a-cut-off-node.md) †: a journal failed on a drained or cut-off node, beside healthy ones.
 - [single-calls-asked-for-no-members](single-calls-asked-for-no-members.md): Rust's single calls kept to an old cluster file.
+- [lost-records-of-no-group](lost-records-of-no-group.md): a read of a group that does not exist ended a node.
+- [clients-invented-an-owner](clients-invented-an-owner.md): four clients chose a payer for a hold for zero.
+- [java-sent-broken-text](java-sent-broken-text.md): Java gave three names one wallet.
+- [typescript-dropped-fields](typescript-dropped-fields.md): TypeScript dropped the fields that it did not know.
+- [input-that-was-dropped](input-that-was-dropped.md): a currency and nanoseconds were dropped.
+- [opening-denied-by-its-probe](opening-denied-by-its-probe.md): a permitted opening was called denied.
+- [slow-tries-were-cancelled](slow-tries-were-cancelled.md): clients cancelled tries that were making progress.
+- [clients-behind-a-balancer](clients-behind-a-balancer.md): clients forgot the address that they were given.
+- [rejection-held-after-an-outage](rejection-held-after-an-outage.md): the Rust client held a rejection for twice the outage before it.
+- [answers-lost-over-http](answers-lost-over-http.md): answers over HTTP were missing, or read as unknown.
+- [refusals-that-were-not-told](refusals-that-were-not-told.md): two refusals were not told.
+
+## Sinks
+- [kafka-late-commit](kafka-late-commit.md): a late commit lost or doubled events in Kafka.
+- [kafka-no-place-without-proof](kafka-no-place-without-proof.md): a Kafka sink took itself for new when it could not find its place.
+- [kafka-advice-for-a-part](kafka-advice-for-a-part.md): a part that had lost its place was told to go on too early.
+- [kafka-abort-never-ends](kafka-abort-never-ends.md): a Kafka sink stayed up and delivered nothing.
+- [kafka-compressed-cursors](kafka-compressed-cursors.md): a Kafka sink could not read its own cursor.
+- [kafka-same-batch-for-ever](kafka-same-batch-for-ever.md): a Kafka sink repeated what could never be committed.
+- [kafka-partitions-and-replicas](kafka-partitions-and-replicas.md): added partitions broke a wallet's order, and new topics had one replica.
+- [kafka-owners-currency](kafka-owners-currency.md): with `--by wallet`, a leg had its owner's currency.
+- [sink-skips-a-tie-after-a-restore](sink-skips-a-tie-after-a-restore.md): the manual's advice after a restore skipped payments.
+- [webhook-too-large](webhook-too-large.md): a webhook got a request of over 100 kB, for ever.
+- [webhook-split-repeats](webhook-split-repeats.md): a webhook that was split repeated events under new cursors.
+- [webhook-retry-after-and-lock](webhook-retry-after-and-lock.md): a webhook ignored a date in `Retry-After`, and two sinks could share a place.
 
 ## Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
