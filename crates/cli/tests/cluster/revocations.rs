@@ -111,6 +111,16 @@ fn nodes_that_deny_a_commands_token_do_not_pass_for_silent() {
     assert_eq!(hosts.file(OPERATOR).epoch, 0);
 }
 
+/// Its status counts only under the name that the operator's file gives it, and its cluster file by its certificate.
+#[test]
+fn no_certificate_is_renewed_beside_a_node_that_is_up_but_gives_no_status() {
+    let mut hosts = Hosts::start(&layout(1));
+    let mut renamed = hosts.file(OPERATOR);
+    renamed.nodes[2].name = "other".into();
+    hosts.give(OPERATOR, &renamed);
+    hosts.run(OPERATOR, "cert renew").fails(1, "other is up, but gave no status");
+}
+
 #[test]
 fn a_change_reaches_voters_that_were_too_slow_for_its_canvass() {
     let (mut hosts, nodes) = (Hosts::start(&layout(1)), ["node0", "node1", "node2"]);
