@@ -11,4 +11,6 @@ One that is restarted meanwhile takes the file as it is, so the manual now start
 
 **The cost.** One more epoch for each move. A learner that does not serve holds the command up for 30 s.
 
+**A bug in that fix.** A tester replaced a node on its own host, and the new master never counted. It had the retired master's address, and each answer was given to the first master with that address. Every such master is now tried, as `the_later_of_two_processes_with_one_address_is_heard` shows.
+
 **The tests.** `a_successor_that_does_not_hear…`, `the_successor_of_a_dead_separate_master…` and `liars_is_not_set…` in `cli/tests/cluster/master_quorums.rs`, and `models/master_moves.pml`.

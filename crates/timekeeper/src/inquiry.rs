@@ -40,13 +40,34 @@ pub fn ask_until<T>(
         }
         std::thread::sleep(RESEND_AFTER);
         while let Some(arrival) = socket.receive() {
-            if let Some(place) = addresses.iter().position(|&it| it == Some(arrival.from))
-                && let Some((echo, said)) = answer(place, arrival.bytes())
-                && echo == nonces[place]
-            {
-                answers[place] = Some(said);
+            // A successor may have the address of a retired master. The nonce tells them apart.
+            for place in (0..answers.len()).filter(|&it| addresses[it] == Some(arrival.from)) {
+                if let Some((echo, said)) = answer(place, arrival.bytes())
+                    && echo == nonces[place]
+                {
+                    answers[place] = Some(said);
+                }
             }
         }
     }
     Ok(answers)
+}
+
+#[test]
+fn the_later_of_two_processes_with_one_address_is_heard() {
+    let server = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let address: Address = server.local_addr().unwrap().to_string().parse().unwrap();
+    std::thread::spawn(move || {
+        let mut question = [0; 9];
+        while let Ok((_, from)) = server.recv_from(&mut question) {
+            if question[0] == 1 {
+                server.send_to(&question[1..], from).unwrap();
+            }
+        }
+    });
+    let question = |place, nonce: u64| [&[place as u8][..], &nonce.to_le_bytes()].concat();
+    let answer = |_, said: &[u8]| Some((u64::from_le_bytes(said.try_into().ok()?), ()));
+    let (both, patience) = ([address.clone(), address], Duration::from_secs(20));
+    let answers = ask_until(&both, question, answer, patience, |it| it[1].is_some());
+    assert_eq!(answers.unwrap(), [None, Some(())]);
 }
