@@ -14,7 +14,7 @@ Two things can grow: what every replica keeps for good, and history that no chec
 The price is that a group cannot borrow. With 4 GiB and 18 groups, one wallet can have about 1.4 million open holds.
 
 Holds get three quarters of what wallets leave, and a twenty-fourth comes on top of the wallets' share. So the documented number of wallets stands, and a payer can keep no wallet from being opened or frozen.
-Operations under way are not counted one by one. All their bytes are taken for reservations, which errs towards an early refusal and needs no state that a new leader would have to rebuild.
+The leader counts what each Prepare under way will add (`Promised`), and a new leader rebuilds that from the open ones. At first all bytes under way were taken for reservations, which needed no state. But near the limit of wallets one payer's plain transfers then had every hold, and a third of the freezes, refused.
 
 Expired holds used to be swept only by new ones, so a full group would have stayed full. Each lane now looks at 4,096 in a tick.
 

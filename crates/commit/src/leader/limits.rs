@@ -51,7 +51,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// Of the records that are not applied yet, and the Prepares that are open.
     #[inline]
-    pub(super) fn unfinished_bytes(&self) -> usize {
+    fn unfinished_bytes(&self) -> usize {
         let unapplied = self.leadership.batch.len() + self.leadership.unapplied_bytes;
         unapplied + self.ledger.state.prepared.bytes()
     }

@@ -10,9 +10,28 @@ use meridian_protocol::timing;
 use meridian_time::Monotonic;
 
 use super::Leader;
+use crate::ledger::PrepareNumber;
 
-/// The least that a step which reserves or amends takes in the log, with its posting.
-const STEP_BYTES_MIN: u64 = 22;
+/// What Prepares will add to the memory if they commit. Those that have ended are taken out only when it matters.
+#[derive(Default)]
+pub struct Promised {
+    by_prepare: Vec<(PrepareNumber, u64)>,
+    bytes: u64,
+    /// How many the last recount left, and how many batches were applied by then.
+    recounted: (usize, u64),
+}
+
+impl Promised {
+    fn add(&mut self, prepare: PrepareNumber, bytes: u64) {
+        self.by_prepare.push((prepare, bytes));
+        self.bytes += bytes;
+    }
+
+    /// For an attempt that had the memory, but was not logged.
+    fn take_back(&mut self, prepare: PrepareNumber) {
+        self.bytes -= self.by_prepare.pop_if(|it| it.0 == prepare).map_or(0, |it| it.1);
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Share {
@@ -66,9 +85,8 @@ impl<B: Book> Leader<'_, B> {
         share.check(after.allows_wallets(share.wallets.min(u64::from(u32::MAX / 2))))
     }
 
-    /// For an attempt that is about to be logged here. The plan may have other groups' steps too.
-    #[inline(never)]
-    pub(super) fn check_memory_for(&mut self, plan: &Plan) -> Result<(), Invalid> {
+    /// The bytes of its holds, and of its terms. The plan may have other groups' steps too.
+    fn memory_for(&self, plan: &Plan) -> (u64, u64) {
         let (book, mut holds, mut terms) = (&self.ledger.book, 0, 0);
         for step in &plan.steps {
             if step.action.reserved() > 0 {
@@ -81,14 +99,46 @@ impl<B: Book> Leader<'_, B> {
                 terms += TallyIndex::TERMS_BYTES;
             }
         }
+        (holds, terms)
+    }
+
+    pub(super) fn inherit_memory_for(&mut self, prepare: PrepareNumber, plan: &Plan) {
+        let (holds, terms) = self.memory_for(plan);
+        self.leadership.promised.add(prepare, holds + terms);
+    }
+
+    fn recount_promised(&mut self) {
+        let (leadership, open) = (&mut *self.leadership, &self.ledger.state.prepared);
+        let promised = &mut leadership.promised;
+        if promised.recounted.1 != leadership.batches_applied {
+            promised
+                .by_prepare
+                .retain(|it| it.0 >= open.next_number() || open.find(it.0).is_some());
+            promised.bytes = promised.by_prepare.iter().map(|it| it.1).sum();
+            promised.recounted = (promised.by_prepare.len(), leadership.batches_applied);
+        }
+    }
+
+    /// For an attempt that is about to be logged here, as the next Prepare.
+    #[inline(never)]
+    pub(super) fn check_memory_for(&mut self, plan: &Plan) -> Result<(), Invalid> {
+        let (holds, terms) = self.memory_for(plan);
         if holds + terms == 0 {
             return Ok(());
         }
-        let (share, mut after) = (self.recent_share(), self.footprint());
-        // Nobody has counted what is under way, so all of it is taken for reservations.
-        let under_way = self.unfinished_bytes() as u64 / STEP_BYTES_MIN;
-        after.index_bytes += under_way * TallyIndex::RESERVATION_BYTES + holds + terms;
+        let (share, now) = (self.recent_share(), self.footprint());
         let allows = if holds > 0 { Footprint::allows_holds } else { Footprint::allows_terms };
-        share.check(allows(after, share.wallets))
+        let fits = |promised: &Promised| {
+            let index_bytes = now.index_bytes + promised.bytes + holds + terms;
+            allows(Footprint { index_bytes, ..now }, share.wallets)
+        };
+        let (prepare, promised) = (self.leadership.next_prepare, &mut self.leadership.promised);
+        promised.take_back(prepare);
+        if !fits(promised) || promised.by_prepare.len() > 2 * promised.recounted.0 {
+            self.recount_promised();
+        }
+        share.check(fits(&self.leadership.promised))?;
+        self.leadership.promised.add(prepare, holds + terms);
+        Ok(())
     }
 }

@@ -125,6 +125,7 @@ pub struct Leadership {
     /// New transfers and openings are rejected.
     pub lacks_disk_room: bool,
     memory_share: Option<memory::Share>,
+    promised: memory::Promised,
     /// Records not yet proposed. Unless something waits for one, they ride on the next that is.
     batch: Draft,
     batch_awaited: bool,
@@ -179,6 +180,7 @@ impl Leadership {
             is_saved_enough: true,
             lacks_disk_room: false,
             memory_share: None,
+            promised: memory::Promised::default(),
             batch: Draft::default(),
             batch_awaited: false,
             batches_proposed: 0,
@@ -345,6 +347,7 @@ impl<B: Book> Leader<'_, B> {
                 Draw::Remote(attempt)
             };
             if let Some(plan) = plan {
+                self.inherit_memory_for(prepare, &plan);
                 self.inherit_hold_change((by, identity), original, &plan);
             }
         }

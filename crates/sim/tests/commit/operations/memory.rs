@@ -67,6 +67,38 @@ fn holds_that_do_not_fit_are_refused_and_all_else_goes_on_until_they_end() {
 }
 
 #[test]
+fn payments_that_are_under_way_take_no_room_from_holds_and_freezes() {
+    let mut bank = Bank::with_memory_for(150);
+    let ([a, b, _], [payer, _, payee]) = (bank.euros, bank.more_euros);
+    bank.slow_down(2, ms(150));
+    (0..100).for_each(|_| _ = bank.send_as(payer, pay(&[(payer, -1), (payee, 1)])));
+    bank.wait(ms(20));
+    let frozen = bank.dollars[0];
+    let kinds = [(a, hold(&[(a, -1), (b, 1)], HOUR)), (frozen, set(frozen, WalletStatus::Frozen))];
+    let calls = kinds.map(|(owner, kind)| bank.send_as(owner, kind));
+    bank.wait(ms(10_000));
+    for call in calls {
+        let reply = bank.world.calls()[call].reply();
+        assert!(matches!(reply, Some(Reply::Transfer(Outcome { reason: None, .. }))), "{reply:?}");
+    }
+    bank.end();
+}
+
+#[test]
+fn holds_that_come_at_once_get_no_more_room_than_one_by_one() {
+    for owner in [0, 1] {
+        let mut bank = Bank::with_memory_for(150);
+        let room = bank.fill_with_holds(bank.euros[owner], HOUR).len() as i64;
+        let mut bank = Bank::with_memory_for(150);
+        let ([a, b, _], owner) = (bank.euros, bank.euros[owner]);
+        (0..99).for_each(|_| _ = bank.send_as(owner, hold(&[(a, -1), (b, 1)], HOUR)));
+        bank.wait(ms(5_000));
+        let held = bank.posted_and_held(a).1;
+        assert!((room / 2..=room).contains(&held), "{held} of {room}");
+    }
+}
+
+#[test]
 fn holds_that_expire_make_room_in_a_group_that_commits_nothing() {
     let mut bank = Bank::with_memory_for(150);
     let first = bank.fill_with_holds(bank.euros[0], ms(15_000)).len();
