@@ -226,6 +226,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [what-a-token-sees](what-a-token-sees.md): what a limited token sees.
 
 **Measurements**
+- [costs-of-0.6.0](costs-of-0.6.0.md): what the fixes of 0.6.0 cost the main job, the bugs that they made, and leads.
 - [load-generator](load-generator.md): a load that cannot hide a stall.
 - [performance-of-0.1.0](performance-of-0.1.0.md): the benchmarks of 0.1.0 and the versions before it, with their plots.
 - [performance-before-0.5.0](performance-before-0.5.0.md): the benchmarks of 0.3.0, the earlier targets, and PostgreSQL.
