@@ -11,6 +11,10 @@ One that is restarted meanwhile takes the file as it is, so the manual now start
 
 **The cost.** One more epoch for each move. A learner that does not serve holds the command up for 30 s.
 
-**A bug in that fix.** A tester replaced a node on its own host, and the new master never counted. It had the retired master's address, and each answer was given to the first master with that address. Every such master is now tried, as `the_later_of_two_processes_with_one_address_is_heard` shows.
+**Three bugs in that fix.** A tester replaced a node on its own host, and the new master never counted. It had the retired master's address, and each answer was given to the first master with that address. Every such master is now tried, as `the_later_of_two_processes_with_one_address_is_heard` shows.
+
+`move-masters --without-majority` aimed at the best placement, and so added a whole quorum beside masters that were only out of reach. `Now` went back by 58 s. It is now refused if the masters that are not retired are a quorum that the new list's can miss: see `no_move_at_once_makes_a_second_quorum…`. The model still lacks that step.
+
+`move-masters` during a zone's outage took that zone's masters for good. It now gives up a silent node's master only if no other machine of its region is silent: see `two_nodes_that_are_away_together…`. A node whose master has left still never runs one again, which is the cause, and is a known issue.
 
 **The tests.** `a_successor_that_does_not_hear…`, `the_successor_of_a_dead_separate_master…` and `liars_is_not_set…` in `cli/tests/cluster/master_quorums.rs`, and `models/master_moves.pml`.

@@ -21,6 +21,17 @@ impl ClusterFile {
         self.move_keeping(is_up, |_| false, true)
     }
 
+    /// A region in which the masters that are not retired could go on by this list, beside a quorum of `next` that
+    /// has none of them.
+    pub fn region_with_two_quorums(&self, next: &Self) -> Option<u16> {
+        self.active_regions().into_iter().find(|&region| {
+            let retired = self.retired_masters().filter(|it| it.region == region).count();
+            let (before, after) = (self.time_quorum(region), next.time_quorum(region));
+            self.masters_in(region).count() - retired >= before
+                && before + after <= next.masters_in(region).count()
+        })
+    }
+
     fn move_keeping(
         &self,
         is_up: impl Fn(NodeId) -> bool,

@@ -55,14 +55,16 @@ pub fn start_masters_for(file: &ClusterFile, liars: u32) -> Result<ClusterFile> 
     take_steps(file, liars, &BTreeSet::new())
 }
 
-/// The silent nodes that other nodes can stand in for, where the time cannot do without another master.
+/// The silent nodes that other nodes can stand in for, where the time cannot do without another master. They never
+/// run one again, so none is given up while a second machine of its region is silent, as in the outage of a zone.
 fn missed_masters(canvass: &Canvass) -> BTreeSet<NodeId> {
     let file = &canvass.newest;
     let is_up = |it: &Master| file.node(&it.name).ok().is_none_or(|it| canvass.has_answered(it.0));
     let has_spares = file.active_nodes().count() > file.replicas_wanted() as usize;
-    let missed = file.active_nodes().filter(|(id, node)| {
+    let silent = || file.active_nodes().filter(|it| !canvass.has_answered(it.0));
+    let missed = silent().filter(|(_, node)| {
         has_spares
-            && !canvass.has_answered(*id)
+            && silent().all(|(_, it)| it.region != node.region || it.machine == node.machine)
             && file.spare_masters(node.region, is_up) == Some(0)
     });
     missed.map(|it| it.0).collect()
@@ -228,7 +230,14 @@ fn move_at_once(file: &ClusterFile) -> Result<ClusterFile> {
         );
     }
     let change = canvass.newest.move_of_masters_at_once(|it| canvass.has_answered(it));
-    check_none_left(&canvass.newest.with(&change)?)?;
+    let next = canvass.newest.with(&change)?;
+    if let Some(region) = canvass.newest.region_with_two_quorums(&next) {
+        bail!(
+            "enough time masters of region {region} are not retired to go on with a time of their own, so nothing was \
+             moved. Start them and leave out --without-majority, or `replace` the nodes that are gone for good"
+        );
+    }
+    check_none_left(&next)?;
     if change == Change::default() {
         return Ok(canvass.newest.clone());
     }

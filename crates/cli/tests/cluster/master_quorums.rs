@@ -44,6 +44,28 @@ fn whole_waits_for_the_master_of_a_rebooted_node() {
     assert_eq!(status["masters"][0]["serving"], true, "{status}");
 }
 
+#[test]
+fn two_nodes_that_are_away_together_keep_their_masters() {
+    let mut cluster = settled(&layout(6, 0));
+    let before = masters(&mut cluster);
+    ["node0", "node1"].into_iter().for_each(|it| cluster.fleet.kill(it).unwrap());
+    cluster.run("move-masters").succeeds();
+    assert_eq!((masters(&mut cluster), before.len()), (before, 6));
+}
+
+#[test]
+fn no_move_at_once_makes_a_second_quorum_beside_masters_that_are_not_retired() {
+    let mut cluster = settled(&layout(3, 0));
+    let zones = (0..3).map(|it| format!("node{it}.zone=a"));
+    cluster.run(&format!("set {}", Vec::from_iter(zones).join(" "))).succeeds();
+    cluster.run("add-node --count 6 --zone b,c,d --no-wait").succeeds();
+    let before = masters(&mut cluster);
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    before.iter().for_each(|it| cluster.fleet.kill(it).unwrap());
+    cluster.run("move-masters --without-majority").fails(1, "a time of their own");
+    assert_eq!(masters(&mut cluster), before);
+}
+
 /// Five nodes and four masters. The first node is dead, and its replicas have stand-ins.
 fn healed_but_for_a_master() -> Cluster {
     let mut layout = layout(5, 0);
