@@ -68,7 +68,10 @@ func (c call) overHTTP(path string, request, reply proto.Message) bool {
 	switch status {
 	case "":
 	case "confirmed", "declined":
-		said = object{"outcome": said}
+		// An opening has its fields beside the status.
+		if _, isOpening := reply.(*pb.OpenWalletsReply); !isOpening || status == "declined" {
+			said = object{"outcome": said}
+		}
 	case "conflict":
 		said = object{"conflict": object{}}
 	case "denied":
