@@ -44,3 +44,8 @@ Each batch of fixes went to a tester who had not written it. Ten of their finds 
 - An opening that ends `OTHER_TERMS` may have opened other wallets, although "invalid" is said to have no effect.
 - A connection keeps the thread and budget of its first token, so a proxy's pool can put payments on the auditors' thread.
 - TypeScript sends `refunds: null` as a plain transfer. The console shows no cap or limit.
+
+## What was run on the result
+
+- **1,500 fresh seeds** from 540000000 tripped no check of safety. Seed 540001302 fails progress, and does so alike on 0.5.0. It has four replicas, a leader that is rolled back with no signal, and followers with different entries, like `known_bug_a_restored_leader_splits…`. It was not traced further.
+- **The outside check's scripts** were run again for crashes, wrong answers, leaks, sinks, the clock, the masters, wallets and the API, and for the earlier losses and wrong orders. Three still show their bug, and each is a known issue: the flapping source, the ring, and the narrow capture. Those for load and for the operator's commands were not run.
