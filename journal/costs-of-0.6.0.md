@@ -32,6 +32,10 @@ Each batch of fixes went to a tester who had not written it. Ten of their finds 
 | `move-masters` gives up a dead node's master | It gave up a whole zone's during an outage. | narrowed |
 | A Kafka sink names where to go on | With `--part`, that place was too early. | mended |
 
+## A test that was changed
+
+`a_copy_that_outlasts_the_log…` failed once with "the copy began again", although the file that it had begun was there, and whole. The test took the receiver's largest run for that file. Checkpoints now go by memory, so under this test's wide transfers the source merges a second run of about the same size meanwhile, which may be the larger. The test now looks at the begun file itself.
+
 ## Leads that nobody tried
 
 - A master that returns after `--settle`, beside a two-faced liar, may misorder.

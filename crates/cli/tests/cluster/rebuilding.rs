@@ -94,7 +94,9 @@ fn a_copy_that_outlasts_the_log_and_its_receiver_resumes_and_converges() {
         eventually("the log has moved on", || logged() > outlasted_at);
         cluster.fleet.start(&name).unwrap();
         cluster.fleet.wait_for(Goal::Whole).unwrap();
-        assert_eq!(largest_run(&folder), Some((run_bytes, begun)), "the copy began again");
+        // The source may have merged another run as large meanwhile.
+        let finished = begun.metadata().ok().map(|it| it.len());
+        assert_eq!(finished, Some(run_bytes), "the copy began again");
         assert_eq!(counter(&cluster, lost, "copy_runs_refused"), 0);
     });
 
