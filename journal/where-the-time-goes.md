@@ -202,3 +202,9 @@ These are single runs of 12 s at 1,200,000/s on 40M wallets, with no fault, on o
 | 4, 72 | 41 | 952,000 | 139,000 | 315,000 | 120 to 181 |
 
 Half the lanes save half the frames and only a fifth of the CPU, and miss more. So frames are a smaller part of the cost than we took them for, and the shape stays.
+
+## The questions for 0.6.0
+1. Where does the time go with 108 groups, and with 36 on the same machines? One host has neither the tunnel nor the cores.
+2. What do the changes of 0.6.0 gain there, in turn with 0.5.0?
+3. Does 1,200,000/s hold for ten minutes, through a region's loss and return, with the feed read?
+4. What does a power cut of all nodes cost?
