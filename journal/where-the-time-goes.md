@@ -208,3 +208,25 @@ Half the lanes save half the frames and only a fifth of the CPU, and miss more. 
 2. What do the changes of 0.6.0 gain there, in turn with 0.5.0?
 3. Does 1,200,000/s hold for ten minutes, through a region's loss and return, with the feed read?
 4. What does a power cut of all nodes cost?
+
+### Before the work, at `8153ca31`
+One run each, in turn on the same VMs: 103 s at 1,200,000/s on a billion wallets, with the feed read in 18 partitions. The merchant's region is away for 25 s from second 50. Each run's six histories were checked together, and no answer was wrong.
+
+| | the limit | 108 groups | 36 groups |
+|---|---|---|---|
+| start: half, 90% and all done, s | 0.5 | 3, 3, 3 | 4, 4, 4 |
+| opening the wallets, s | 1.7 | 30, 30, 30 | 47, 47, 47 |
+| failover, s | 0.25 | 1.7, 1.7, 1.7 | 2.1, 2.1, 2.1 |
+| catching up, s | 0.8 | 18, 19, 19 | 19, 39, 39 |
+| under load: computing, sending, network stack, disk, stolen, idle, % | | 24, 4, 20, 5, 5, 43 | 16, 3, 20, 5, 3, 52 |
+| lanes: running, waiting for a core, % | | 33, 12 | 24, 4 |
+| before the cut: CPU for a transfer and its read, µs | 2.1 | 41 | 29 |
+| its frames; its writes to peers | 0.085; 0.085 | 1.74; 0.18 | 0.58; 0.17 |
+| a typical second's median and p99, ms | 62 | 108, 187 | 103, 133 |
+| whole run: medians of transfers and reads, ms | 62 | 114, 146 | 108, 122 |
+| missed in the failover; as the region took its groups back | 0 | 55,000; 41,000 | 0; 82,000 |
+| times that a node fell sick | 0 | 61 | 9 |
+| the feed behind: median, most, s | | 0.6, 21 | 24, 56 |
+
+**Why the last were last.** Only catching up has a tail. With 108 groups its last node had 18% stolen, and with 36 we found no such cause.
+**What it told us.** A third of the groups saves 30% of the CPU, but none of the writes, which the tunnel's cost follows. Most misses come when groups are handed back: 21 in one second, to nodes that then read 160% full. After the cut, survivors led from 0 to 18 groups.
