@@ -358,6 +358,7 @@ mod tests {
         node: 80,
         requests_per_s: 10_000,
         is_flat_out: false,
+        delays: crate::ports::Delays { stolen: 0, stopped: 0, own_use: 0, own_round: Span::ZERO },
         is_steady: false,
         is_ample: false,
         has_large_crowd: false,

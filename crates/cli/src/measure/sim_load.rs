@@ -80,7 +80,8 @@ pub struct Args {
     #[arg(long, value_name = "REGION,AT,SECONDS", value_delimiter = ',')]
     cut: Vec<f64>,
     /// Make a node sick: loss=PERCENT of its packets, delay=MS, loops=COUNT on its one core,
-    /// slow=PERCENT of the usual time for its work, disk=MS for each sync, disk=hung,
+    /// slow=PERCENT of the usual time for its work, stolen=PERCENT of its CPU, stops=MS/MS for which it
+    /// is stopped and runs in turn, chores=MS for long turns of its own, disk=MS for each sync, disk=hung,
     /// process=killed, process=paused, or cut=NODE for what it sends to that one.
     #[arg(long, value_name = "NODE,AT,SECONDS,KIND=AMOUNT", value_parser = sick)]
     sick: Vec<(u16, Span, Fault)>,

@@ -2,14 +2,18 @@
 //!
 //! CPU time alone would make a starved machine look idle. So the time that the crew's threads spent
 //! waiting for a core counts too, and so does their part of what a hypervisor gave to other guests.
+//! Health also needs to know whose doing a wait is, which [`Causes`] works out.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use meridian_engine::{Load, Percent};
+use meridian_engine::{Delays, Load, Percent};
+use meridian_time::Span;
 use parking_lot::Mutex;
 
+use super::stops::{SUSPECT, Stops};
 use crate::host::{Machine, Schedule, ThreadTime, cpu_seconds};
 
 pub const PERIOD: Duration = Duration::from_millis(100);
@@ -18,7 +22,7 @@ const MACHINE_MEMORY: f64 = 0.7;
 const MACHINE_TICK: f64 = 0.01;
 /// Threads that sleep often lose a quarter of their time in waking, so a lane may be full well below 1.
 const LANE_FULL: f64 = 0.7;
-const CORES_FULL: f64 = 0.9;
+const CORES_FULL: Percent = 90;
 /// Of the threads' time spent waiting for a core. Twice as much of the cores may be in use.
 const SPARE_UNTIL: f64 = 0.25;
 /// Requests a second at which a node begins to keep rounds, and ceases to. Below these a round has too few to save much.
@@ -44,6 +48,12 @@ pub struct Gauge {
     loads: Vec<AtomicU16>,
     flat_out: Vec<AtomicBool>,
     withheld: AtomicU16,
+    /// The shares of [`Delays`], in their order.
+    delays: [AtomicU16; 3],
+    own_round_micros: AtomicU32,
+    /// Since the loads were last worked out.
+    longest_round_micros: AtomicU32,
+    pub(super) stops: Arc<Stops>,
     node: AtomicU16,
     requests_per_s: AtomicU32,
     is_steady: AtomicBool,
@@ -71,19 +81,62 @@ struct Tally {
     machine: Option<Machine>,
     /// Of the whole process.
     cpu_seconds: f64,
+    causes: Causes,
+}
+
+/// What was measured in one period. All are in seconds but the shares.
+pub struct Measured {
+    pub seconds: f64,
+    /// The share of the time that the crew wanted a core and had none.
+    pub withheld: f64,
+    /// See [`Stops`].
+    pub stopped: f64,
+    /// The share of its cores that the process used.
+    pub of_cores: f64,
+    pub longest_round: f64,
+}
+
+/// Tells what others take from a node from what its own work costs it. It is free of I/O.
+#[derive(Default)]
+pub struct Causes {
     /// Of the machine's recent time, in seconds.
     used: f64,
     stolen: f64,
+    /// The share of the recent time. One period can lie wholly between two stops.
+    stopped: f64,
 }
 
-impl Tally {
+impl Causes {
     /// How much longer than its CPU time a computation has lately taken because of other guests.
-    fn stretch(&mut self) -> f64 {
-        let time = self.machine.as_mut().map(Machine::since_last).unwrap_or_default();
-        self.used = self.used * MACHINE_MEMORY + time.used.as_secs_f64();
-        self.stolen = self.stolen * MACHINE_MEMORY + time.stolen.as_secs_f64();
-        1.0 + self.stolen / self.used.max(MACHINE_TICK)
+    /// It takes what the machine has used since the last call, and what they have.
+    pub fn stretch(&mut self, used: Duration, stolen: Duration) -> f64 {
+        self.used = self.used * MACHINE_MEMORY + used.as_secs_f64();
+        self.stolen = self.stolen * MACHINE_MEMORY + stolen.as_secs_f64();
+        1.0 / (1.0 - self.stolen_share())
     }
+
+    fn stolen_share(&self) -> f64 {
+        self.stolen / (self.stolen + self.used.max(MACHINE_TICK))
+    }
+
+    pub fn weigh(&mut self, period: &Measured) -> Delays {
+        let kept = MACHINE_MEMORY.powf(period.seconds / PERIOD.as_secs_f64());
+        let share = period.stopped / period.seconds;
+        self.stopped = (self.stopped * kept + share * (1.0 - kept)).min(1.0);
+        let own_round = (period.longest_round - period.stopped).max(0.0) * (1.0 - period.withheld);
+        let stolen = self.stolen_share();
+        Delays {
+            stolen: percent(stolen),
+            // A stolen core stops a thread too.
+            stopped: percent((self.stopped - stolen) / (1.0 - stolen)),
+            own_use: percent(period.of_cores),
+            own_round: Span::from_nanos((own_round * 1e9) as i64),
+        }
+    }
+}
+
+fn percent(share: f64) -> Percent {
+    (100.0 * share).round() as Percent
 }
 
 impl Gauge {
@@ -94,6 +147,10 @@ impl Gauge {
             loads: (0..lanes).map(|_| AtomicU16::new(0)).collect(),
             flat_out: (0..lanes).map(|_| AtomicBool::new(false)).collect(),
             withheld: AtomicU16::new(0),
+            delays: Default::default(),
+            own_round_micros: AtomicU32::new(0),
+            longest_round_micros: AtomicU32::new(0),
+            stops: Arc::default(),
             node: AtomicU16::new(0),
             requests_per_s: AtomicU32::new(0),
             is_steady: AtomicBool::new(false),
@@ -113,6 +170,14 @@ impl Gauge {
 
     pub fn watch_this_thread(&self) {
         self.tally.lock().threads.extend(Schedule::of_this_thread());
+    }
+
+    /// A round of turns `took` so long, and the first of them began so `late`.
+    pub fn count_round(&self, late: Duration, took: Duration) {
+        if late.max(took) >= SUSPECT {
+            self.longest_round_micros.fetch_max(took.as_micros() as u32, Relaxed);
+            self.stops.suspect();
+        }
     }
 
     pub fn count_requests(&self, weight: usize, arrivals: Arrivals) {
@@ -145,7 +210,10 @@ impl Gauge {
     }
 
     pub fn load(&self, lane: usize) -> Load {
+        let [stolen, stopped, own_use] = self.delays.each_ref().map(|it| it.load(Relaxed));
+        let own_round = Span::from_micros(self.own_round_micros.load(Relaxed).into());
         Load {
+            delays: Delays { stolen, stopped, own_use, own_round },
             wanted: self.loads[lane].load(Relaxed),
             withheld: self.withheld.load(Relaxed),
             node: self.node.load(Relaxed),
@@ -172,13 +240,14 @@ impl Gauge {
         };
         let (running, waiting) =
             tally.threads.iter_mut().map(Schedule::since_last).fold((0.0, 0.0), add);
-        let wanted = running * tally.stretch() + waiting;
+        let machine = tally.machine.as_mut().map(Machine::since_last).unwrap_or_default();
+        let wanted = running * tally.causes.stretch(machine.used, machine.stolen) + waiting;
         let withheld = (wanted - running) / wanted.max(f64::EPSILON);
-        self.withheld.store((100.0 * withheld).round() as Percent, Relaxed);
+        self.withheld.store(percent(withheld), Relaxed);
         let seconds = std::mem::take(&mut tally.period).as_secs_f64();
         let discounted = Duration::from_nanos(self.discounted_nanos.swap(0, Relaxed)).as_secs_f64();
         let node = wanted.max(tally.in_turns.iter().sum()) - discounted;
-        self.node.store((100.0 * node / seconds).round() as Percent, Relaxed);
+        self.node.store(percent(node / seconds), Relaxed);
         let [requests, few, crowd, large] =
             self.requests.each_ref().map(|it| it.swap(0, Relaxed) as f64 / seconds);
         self.has_large_crowd.store(large > requests + few + crowd, Relaxed);
@@ -192,13 +261,23 @@ impl Gauge {
         self.is_ample.store(is_ample(self.is_ample.load(Relaxed), steady), Relaxed);
         let shares = share_out(wanted, running, &tally.in_turns, self.width);
         for (load, share) in self.loads.iter().zip(shares) {
-            load.store((100.0 * share / seconds).round() as Percent, Relaxed);
+            load.store(percent(share / seconds), Relaxed);
         }
         let before = std::mem::replace(&mut tally.cpu_seconds, cpu_seconds());
         let of_cores = (tally.cpu_seconds - before) / seconds / self.cores;
         self.has_cores_to_spare.store(withheld.max(of_cores / 2.0) < SPARE_UNTIL, Relaxed);
+        let delays = tally.causes.weigh(&Measured {
+            seconds,
+            withheld,
+            stopped: self.stops.take().as_secs_f64(),
+            of_cores,
+            longest_round: f64::from(self.longest_round_micros.swap(0, Relaxed)) / 1e6,
+        });
+        let shares = [delays.stolen, delays.stopped, delays.own_use];
+        self.delays.iter().zip(shares).for_each(|(it, share)| it.store(share, Relaxed));
+        self.own_round_micros.store(delays.own_round.as_micros() as u32, Relaxed);
         for (flag, in_turns) in self.flat_out.iter().zip(&tally.in_turns) {
-            flag.store(is_flat_out(in_turns / seconds, withheld, of_cores), Relaxed);
+            flag.store(is_flat_out(in_turns / seconds, withheld, delays), Relaxed);
         }
         tally.in_turns.fill(0.0);
     }
@@ -215,9 +294,10 @@ pub fn is_ample(was_ample: bool, requests_per_s: f64) -> bool {
 }
 
 /// Whether a lane would be as late on any such machine. It takes the shares of the time that the lane
-/// spent in turns, that its threads were kept from a core, and that the process used of all its cores.
-pub fn is_flat_out(in_turns: f64, withheld: f64, of_cores: f64) -> bool {
-    in_turns * (1.0 - withheld) > LANE_FULL || of_cores > CORES_FULL
+/// spent in turns, and that its threads were kept from a core.
+pub fn is_flat_out(in_turns: f64, withheld: f64, delays: Delays) -> bool {
+    let running = 1.0 - f64::from(delays.stopped) / 100.0;
+    in_turns * (1.0 - withheld) * running > LANE_FULL || delays.own_use > CORES_FULL
 }
 
 /// Each lane's part of the time that the crew `wanted` a core. Which lanes share a thread just now

@@ -11,6 +11,7 @@
 mod gauge;
 mod plan;
 mod relief;
+mod stops;
 
 use std::cell::Cell;
 use std::io;
@@ -29,7 +30,9 @@ use tokio::sync::Notify;
 
 use crate::pace::{Pacer, SharedPeriod, thread_cpu};
 use gauge::Gauge;
-pub use gauge::{Arrivals, PERIOD as GAUGING, is_ample, is_flat_out, is_steady, share_out};
+pub use gauge::{
+    Arrivals, Causes, Measured, PERIOD as GAUGING, is_ample, is_flat_out, is_steady, share_out,
+};
 pub use plan::{Planner, SOCKETS, Worker};
 pub use relief::{Relief, choose as choose_relief};
 
@@ -113,6 +116,7 @@ impl Crew {
         period: &SharedPeriod,
     ) -> io::Result<Arc<Self>> {
         let crew = Arc::new(Self::new(lanes));
+        crew.gauge.stops.start()?;
         let spawn = |worker: Worker| {
             let (crew, period) = (crew.clone(), period.clone());
             let thread = std::thread::Builder::new().name(format!("lanes-{worker}"));
@@ -176,6 +180,7 @@ impl Crew {
         let mut ours: Vec<_> = locked.filter(|(seat, _)| is_ours(seat)).collect();
         let began = Instant::now();
         let mut now = began;
+        let due = ours.iter().filter_map(|it| Some(it.1.as_ref()?.due)).min().unwrap_or(began);
         for _ in 0..PASSES {
             for (seat, occupant) in &mut ours {
                 let Some(Occupant { work, due }) = occupant.as_mut() else { continue };
@@ -199,6 +204,7 @@ impl Crew {
                 self.call(seat);
             }
         }
+        self.gauge.count_round(began.saturating_duration_since(due), now - began);
         (next, now - began)
     }
 

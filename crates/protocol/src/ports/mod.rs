@@ -84,6 +84,20 @@ pub struct Load {
     pub is_ample: bool,
     /// Whether most requests are from hundreds of callers that wait for each answer.
     pub has_large_crowd: bool,
+    pub delays: Delays,
+}
+
+/// Why the node's lanes have lately not run when they should have, beside [`Load::withheld`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Delays {
+    /// The share of their time that a hypervisor gave to other guests. It is a part of what was withheld.
+    pub stolen: Percent,
+    /// The further share in which the whole process stood still.
+    pub stopped: Percent,
+    /// How much of its cores the process used, and so kept its own threads waiting.
+    pub own_use: Percent,
+    /// The longest that one round of turns took by its own work.
+    pub own_round: Span,
 }
 
 /// The later packet for which a frame may wait, if its node keeps rounds.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use meridian_api::{Spacing, pb};
 use meridian_engine::{Load, Percent, Period};
 use meridian_model::{Endpoint, NodeId, Request};
-use meridian_node::policy::{self, Planner, Relief, SOCKETS, WEIGHING, Worker};
+use meridian_node::policy::{self, Causes, Measured, Planner, Relief, SOCKETS, WEIGHING, Worker};
 use meridian_time::{Span, Timestamp};
 
 use super::Thread;
@@ -32,6 +32,8 @@ pub struct Crew {
     gauging: Usage,
     /// By lane.
     loads: Vec<Load>,
+    causes: Causes,
+    stopped_until: Timestamp,
 }
 
 /// What the crew has done since some moment.
@@ -44,6 +46,9 @@ struct Usage {
     waiting: Span,
     /// By all the threads of the process.
     used: Span,
+    stolen: Span,
+    stopped: Span,
+    longest_round: Span,
     in_sockets: Span,
     /// Of the sockets' thread.
     in_rounds: Span,
@@ -107,11 +112,21 @@ impl Crew {
         }
     }
 
-    pub(super) fn count_use(&mut self, took: Span) {
+    pub(super) fn count_use(&mut self, took: Span, stolen: Span) {
         self.gauging.used += took;
+        self.gauging.stolen += stolen;
     }
 
-    pub(super) fn count_round(&mut self, took: Span) {
+    /// A thread has found the process stopped.
+    pub(super) fn count_stop(&mut self, now: Timestamp, until: Timestamp) {
+        self.gauging.stopped += until - std::mem::replace(&mut self.stopped_until, until).max(now);
+    }
+
+    pub(super) fn count_round(&mut self, thread: Thread, took: Span) {
+        self.gauging.longest_round = self.gauging.longest_round.max(took);
+        if !matches!(thread, Thread::Peers(_)) {
+            return;
+        }
         self.weighing.in_rounds += took;
         self.last_round = took.min(std::mem::take(&mut self.in_round));
         if took > policy::LONG_ROUND.into() {
@@ -150,12 +165,21 @@ impl Crew {
         self.relief = policy::choose_relief(planner.loads(), self.relief);
 
         let Some((usage, seconds)) = self.gauging.take_after(policy::GAUGING, now) else { return };
-        let (running, wanted) =
-            (in_seconds(usage.running), in_seconds(usage.running + usage.waiting));
+        let stretch = self.causes.stretch(usage.used.to_duration(), usage.stolen.to_duration());
+        let running = in_seconds(usage.running);
+        let wanted = running * stretch + in_seconds(usage.waiting);
         let percent = |share: f64| (100.0 * share).round() as Percent;
         let withheld = (wanted - running) / wanted.max(f64::EPSILON);
         let of_cores = in_seconds(usage.used) / seconds / f64::from(self.cores);
+        let delays = self.causes.weigh(&Measured {
+            seconds,
+            withheld,
+            stopped: in_seconds(usage.stopped),
+            of_cores,
+            longest_round: in_seconds(usage.longest_round),
+        });
         let of_node = Load {
+            delays,
             wanted: 0,
             is_flat_out: false,
             is_steady: policy::is_steady(
@@ -176,7 +200,7 @@ impl Crew {
         self.loads = (shares.zip(&in_turns))
             .map(|(share, own)| Load {
                 wanted: percent(share / seconds),
-                is_flat_out: policy::is_flat_out(own / seconds, withheld, of_cores),
+                is_flat_out: policy::is_flat_out(own / seconds, withheld, delays),
                 ..of_node
             })
             .collect();

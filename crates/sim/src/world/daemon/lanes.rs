@@ -84,10 +84,8 @@ impl World {
             return true;
         }
         self.thread(thread).round = None;
-        if thread == Thread::Peers(node) {
-            let took = self.now - began;
-            self.daemon(node).crew.count_round(took);
-        }
+        let took = self.now - began;
+        self.daemon(node).crew.count_round(thread, took);
         self.weigh_lanes(node);
         let apis = (0..self.api_threads()).map(|index| Thread::Api(node, index));
         for thread in apis.chain([Thread::Log(node)]) {
@@ -100,6 +98,7 @@ impl World {
 
     fn run_lane(&mut self, me: Endpoint, mut took: Span) -> Span {
         let costs = self.costs_on(me.node);
+        took += self.chore(me.node);
         let lane = self.lane(me);
         (lane.is_due, lane.is_turning, lane.arrived) = (false, true, 0);
         for input in &lane.inbox {

@@ -251,7 +251,12 @@ impl World {
             let cores = self.scheduler.hosts.entry(host).or_default();
             let Some(thread) = cores.waiting.pop_front_if(|_| cores.in_use < count) else { return };
             let process = thread.node().and_then(|it| self.nodes[usize::from(it)].process.as_ref());
-            if let Some(until) = process.map(|it| it.paused_until).filter(|&it| it > self.now) {
+            let paused = process.map(|it| it.paused_until).filter(|&it| it > self.now);
+            if let Some(node) = thread.node().filter(|&node| self.is_up(node))
+                && let Some(until) = paused.max(self.stopped_until(node))
+            {
+                let now = self.now;
+                self.daemon(node).crew.count_stop(now, until);
                 self.sleep_until(thread, until);
                 continue;
             }
@@ -269,14 +274,15 @@ impl World {
                 Thread::Client(client) => self.run_client(client, waking),
             };
             self.thread(thread).busy += took;
+            let stolen = thread.node().map_or(Span::ZERO, |node| self.stolen_after(node, took));
             if let Some(node) = thread.node().filter(|&node| self.is_up(node)) {
-                self.daemon(node).crew.count_use(took);
+                self.daemon(node).crew.count_use(took, stolen);
             }
             self.scheduler.hosts.entry(host).or_default().in_use += 1;
             let hiccup = self.scheduler.hiccups.iter().find(|it| it.0.contains(&self.now));
             let factor = hiccup.filter(|_| thread.node().is_some()).map_or(1.0, |it| it.1);
             let took = Span::from_nanos((took.as_nanos() as f64 * factor) as i64);
-            self.happen(self.now + took, Outside::Done(thread));
+            self.happen(self.now + took + stolen, Outside::Done(thread));
             let lost = thread.node().map_or(Span::ZERO, |node| self.loops_after(node, took));
             if lost > Span::ZERO {
                 self.scheduler.hosts.entry(host).or_default().in_use += 1;
