@@ -7,7 +7,9 @@
 //! it where they can. If all are slow alike, none is sick.
 //!
 //! Round trips miss most of a wait for a core, since a lane sends and echoes only while it has one. So
-//! that wait is taken from the kernel, and judged in the same way.
+//! that wait is measured by the node itself. Only what others take from it counts: the waits and long turns
+//! of its own work would follow the lead. A starved lane therefore asks nothing of a peer but that it is not
+//! starved too, as a dead one asks nothing at all. A peer's load says little, since it falls by batching as work grows.
 //!
 //! A lane that is flat out may be late only by its load, which would go along with the lead. So it keeps
 //! its busiest group, and lends others one by one, to peers with far less to do, until it is prompt.
@@ -16,30 +18,33 @@
 //! which is longer after each relapse. Meanwhile it takes leads only from a lane that is starved beside it.
 //! Only cost depends on any of this. See docs/policy.md.
 
+mod ticks;
+mod trips;
+
 use std::collections::BTreeMap;
 
 use meridian_model::{Endpoint, GroupId, NodeId};
-use meridian_protocol::ports::{Percent, Sickness, Symptom};
+use meridian_protocol::ports::{Load, Percent, Sickness, Symptom};
 use meridian_protocol::wire::{CompactSpan, HealthReport, Message};
 use meridian_protocol::{Turn, timing};
 use meridian_time::{Monotonic, Span};
 
 use super::Peers;
 use crate::relay::DIRECT_PEERS_MAX;
+use ticks::{Ticks, wait_for_a_core};
+pub use trips::PeerLatency;
+use trips::Stalls;
 
 /// Round trips are averaged over this long.
 const WINDOW: Span = Span::from_millis(250);
-const WINDOWS: usize = 20;
 /// A link is late if it was in so many windows in a row.
 const LATE_WINDOWS: usize = 3;
 /// A busy host makes healthy threads wait for less than this, and TCP waits longer to send again.
 const STALL: Span = Span::from_millis(150);
-/// Stalls of the links to so many peers are too many for one bad peer and one mishap of another.
-const STALLED_PEERS: usize = 3;
-/// A sick lane is this many times as late as its peers...
+/// A lane whose answers or writes make it sick is this many times as late as its peers...
 const RATIO: i64 = 4;
 /// ...and its answers are at least this late, or its writes [`timing::DISK_STALLED`]. Its turns are
-/// as late as twice this much of its work waits for a core, so a third of its time must be waiting.
+/// as late as twice this much of its work waits for others, so they must take a third of its time.
 const LATE: Span = Span::from_millis(10);
 /// If its peers are this late too, all are short of something, and it may only have the most to do.
 const PEERS_LATE: Span = Span::from_millis(50);
@@ -53,172 +58,6 @@ const SPARE: u32 = 40;
 /// It triples with each relapse. One that has been well for the longest starts afresh.
 const PROBATION: Span = Span::from_secs(10);
 const PROBATION_MAX: Span = Span::from_secs(60);
-/// How quickly another region is believed to have moved further away, in each window.
-const DISTANCE_CREEP: Span = Span::from_micros(25);
-
-/// The round trips to one peer, and what it last said of itself.
-#[derive(Default)]
-pub struct PeerLatency {
-    pub told: HealthReport,
-    /// Of this window's samples.
-    sum: Span,
-    count: i64,
-    longest: Span,
-    /// What a round trip usually takes if the peer is in another region, or else zero.
-    distance: Option<Span>,
-    /// Each window's mean, or its longest stall, newest first.
-    /// A stall shows only at the end that it kept waiting, so
-    /// each end tells the other.
-    ours: [CompactSpan; WINDOWS],
-    theirs: [CompactSpan; WINDOWS],
-    /// A bit for each window in which either end said that it had lately stood still itself.
-    pauses: u32,
-    /// Whether it has lately stalled in a way that no such pause explains.
-    pub is_unsteady: bool,
-}
-
-impl PeerLatency {
-    #[inline]
-    pub fn hear(&mut self, sample: Option<Span>, told: HealthReport) {
-        self.told = told;
-        self.sum += sample.unwrap_or(Span::ZERO);
-        self.longest = self.longest.max(sample.unwrap_or(Span::ZERO));
-        self.count += i64::from(sample.is_some());
-    }
-
-    fn newest(&self) -> CompactSpan {
-        self.ours[0]
-    }
-
-    /// Adds what concerns this peer alone.
-    #[inline]
-    pub fn tell(&self, health_report: HealthReport) -> HealthReport {
-        HealthReport {
-            round_trip: self.newest(),
-            distance: self.distance.unwrap_or(Span::ZERO).into(),
-            ..health_report
-        }
-    }
-
-    /// The longer of the two ends' figures. One whose counter has lost time takes it for too short.
-    pub fn distance(&self) -> Option<Span> {
-        self.distance.map(|it| it.max(self.told.distance.into()))
-    }
-
-    pub fn end_window(&mut self, is_far: bool, own: HealthReport) {
-        let has_paused = Span::from(own.turns.max(self.told.turns)) > STALL;
-        self.pauses = self.pauses << 1 | u32::from(has_paused);
-        let (sum, count) = (std::mem::take(&mut self.sum), std::mem::take(&mut self.count));
-        self.ours.rotate_right(1);
-        self.theirs.rotate_right(1);
-        let longest = std::mem::take(&mut self.longest).into();
-        let mean = Span::from_nanos(sum.as_nanos() / count.max(1)).into();
-        self.ours[0] = if self.excess(longest) > STALL { longest } else { mean };
-        self.theirs[0] = std::mem::take(&mut self.told.round_trip);
-        if !is_far {
-            self.distance = Some(Span::ZERO);
-        } else if count > 0 {
-            // Not the least, since a counter that stalls or leaps makes round trips look short.
-            let means = self.ours.iter().filter(|&&it| it > CompactSpan::ZERO).map(|&it| it.into());
-            let means = Vec::from_iter(means);
-            if means.len() > 2 * LATE_WINDOWS {
-                let crept = self.distance.map_or(Span::MAX, |it| it + DISTANCE_CREEP);
-                self.distance = middle(means, true).min(Some(crept));
-            }
-        }
-        self.is_unsteady = self.stalls() & !self.pauses != 0;
-    }
-
-    /// Zero unless the link has lately stood still for about as long as TCP waits to send again.
-    pub fn longest_stall(&self) -> Span {
-        let worst = self.ours.iter().chain(&self.theirs).max().map(|&it| self.excess(it));
-        worst.filter(|&it| it > STALL).unwrap_or(Span::ZERO)
-    }
-
-    fn excess(&self, trip: CompactSpan) -> Span {
-        self.distance().map_or(Span::ZERO, |it| (Span::from(trip) - it).max(Span::ZERO))
-    }
-
-    /// The most windows that one pause makes look late. Its end echoes old frames for a round trip,
-    /// and the peer's word of what that showed takes another.
-    fn late_windows(&self) -> usize {
-        let distance = self.distance().unwrap_or(Span::ZERO);
-        (LATE_WINDOWS + (2 * distance.as_nanos() / WINDOW.as_nanos()) as usize).min(WINDOWS)
-    }
-
-    /// `excused` has a bit for each window that is not to count.
-    fn lateness(&self, excused: u32) -> Span {
-        let of = |windows: &[CompactSpan]| windows[..self.late_windows()].iter().copied().min();
-        let least = of(&self.ours).max(of(&self.theirs));
-        least
-            .filter(|_| excused.trailing_zeros() as usize >= LATE_WINDOWS)
-            .map_or(Span::ZERO, |it| self.excess(it))
-    }
-
-    /// A bit for each window in which the link stalled.
-    fn stalls(&self) -> u32 {
-        let is_stall = |at: usize| self.excess(self.ours[at].max(self.theirs[at])) > STALL;
-        (0..WINDOWS).map(|at| u32::from(is_stall(at)) << at).sum()
-    }
-}
-
-/// The stalls of the links to one peer node.
-#[derive(Default)]
-struct PeerStalls {
-    /// A bit for each window with one.
-    windows: u32,
-    /// The same for those that no pause of either end explains.
-    unexplained: u32,
-    longest: Span,
-}
-
-/// Lost packets stall one link at a time, each too seldom to tell by itself, so all are taken together.
-#[derive(Default)]
-struct Stalls {
-    by_peer: BTreeMap<NodeId, PeerStalls>,
-    /// The most [`PeerLatency::late_windows`] of those links.
-    late_windows: usize,
-}
-
-impl Stalls {
-    fn add(&mut self, peer: NodeId, trips: &PeerLatency) {
-        let longest = trips.longest_stall();
-        if longest > Span::ZERO {
-            let known = self.by_peer.entry(peer).or_default();
-            self.late_windows = self.late_windows.max(trips.late_windows());
-            known.windows |= trips.stalls();
-            known.unexplained |= trips.stalls() & !trips.pauses;
-            known.longest = known.longest.max(longest);
-        }
-    }
-
-    fn has_occasions(&self, windows: u32, occasions: usize) -> bool {
-        // The news of one pause takes a few windows to come in.
-        let after_one =
-            |it: u32, _| it.unbounded_shr(it.trailing_zeros() + self.late_windows as u32);
-        (1..occasions).fold(windows, after_one) > 0
-    }
-
-    /// Zero unless there were stalls on so many `occasions`, whichever one peer is left out.
-    /// If [`STALLED_PEERS`] have had stalls that were no pauses, the occasions of all count together.
-    fn lateness(&self, occasions: usize, excused: u32) -> Span {
-        let all = self.by_peer.values().fold(0, |all, it| all | it.windows);
-        let stalled = self.by_peer.values().filter(|it| it.unexplained & !excused != 0);
-        let is_widespread =
-            stalled.count() >= STALLED_PEERS && self.has_occasions(all & !excused, occasions);
-        let without = |peer: &NodeId| {
-            let rest = self.by_peer.iter().filter(|it| it.0 != peer).map(|it| it.1);
-            let (windows, longest) =
-                rest.fold((0, Span::ZERO), |a, b| (a.0 | b.windows, a.1.max(b.longest)));
-            if is_widespread || self.has_occasions(windows & !excused, occasions) {
-                longest
-            } else {
-                Span::ZERO
-            }
-        };
-        self.by_peer.keys().map(without).min().unwrap_or(Span::ZERO)
-    }
-}
 
 /// What the lane's groups tell of it at each tick.
 pub struct GroupsHealth {
@@ -228,16 +67,6 @@ pub struct GroupsHealth {
     pub is_store_stalled: bool,
     /// Being late is to be expected of a lane that has just come back.
     pub is_returning: bool,
-}
-
-/// What the gauge showed at the ticks of one window, added up.
-#[derive(Default)]
-struct Ticks {
-    count: i64,
-    flat_out: i64,
-    wanted: i64,
-    node: i64,
-    withheld: i64,
 }
 
 #[derive(Default)]
@@ -255,7 +84,7 @@ pub struct Health {
     ticks: Ticks,
     /// A bit for each window in which it was flat out, with the newest lowest.
     flat_out: u32,
-    /// The same for those in which late answers were to be expected: also while it caught up.
+    /// The same for those in which late answers were to be expected: also while it caught up, or had a very long turn.
     excused: u32,
     /// The same for the windows in which its peers were late too.
     shared: u32,
@@ -268,8 +97,10 @@ pub struct Health {
     unexcused: [Span; 2],
     /// The same, excused or not, of those windows alone.
     newest: [Span; LATE_WINDOWS],
-    /// How late its turns were in the last windows.
+    /// How late others made its turns in the last windows.
     turns: [Span; LATE_WINDOWS + 1],
+    /// The longest round of its own work in each.
+    own_rounds: [Span; LATE_WINDOWS + 1],
     /// For how long it stood still in this window and the last ones, if that was a stall.
     stood_still: [Span; LATE_WINDOWS + 1],
     /// By the counter: the last tick that did not find its turns late by a stall.
@@ -283,8 +114,6 @@ pub struct Health {
     is_overloaded: bool,
     pub has_lent: bool,
     load_when_late: u8,
-    /// The most CPU that the node's lanes have lately had, without their waits for it. It halves in about 3 s, so a stall does not hide it.
-    work: Percent,
     sick_until: Option<Monotonic>,
     probation: Span,
     /// By node: until when to go by its word that a lane there is sick.
@@ -309,6 +138,10 @@ impl Health {
             self.answers[2] = self.answers[2].max(passed);
             self.health_report.answers = self.health_report.answers.max(passed.into());
             self.stood_still[0] = passed;
+            // The lane's own time has left most of it out.
+            if passed >= timing::LEAP_MAX {
+                self.window_ends = Monotonic::ZERO;
+            }
             self.health_report.turns = self.health_report.turns.max(passed.into());
         }
     }
@@ -334,41 +167,56 @@ impl Health {
     }
 
     /// The same for a peer in another region, `distance` away. That handover stops the group for several round trips,
-    /// and after the loss of a region there is only one peer to take them all. So mild lateness moves nothing, unless
-    /// the lane is full and the peer is not. Groups then go one by one, and none that `is_new` to this lane.
-    pub fn would_lend_afar(&self, peer: HealthReport, distance: Span, is_new: bool) -> bool {
-        let [own, theirs] = [self.health_report, peer].map(|it| Percent::from(it.load));
-        // A lighter load is mostly wake-ups, which the peer has anyway. This one would be added to its own.
-        if self.work > FULL && own < 3 * theirs.max(FULL / 2) && !self.is_sick_by_load() {
-            return false;
+    /// so mild lateness moves nothing. The backlog of a group that `is_new` to this lane says nothing of its load.
+    pub fn would_lend_afar(&self, distance: Span, is_new: bool) -> bool {
+        match self.is_sick_by_load() {
+            true => !is_new && Span::from(self.health_report.sick_by) * 2 > distance,
+            false => Span::from(self.health_report.sick_by) > distance,
         }
-        if Span::from(self.health_report.sick_by) > distance {
-            return theirs < FULL || self.finds_room_at(peer);
-        }
-        (own >= FULL || self.is_sick_by_load())
-            && self.finds_room_at(peer)
-            && !self.has_lent
-            && !is_new
     }
 
     /// Whether a peer that counts as sick would still lead far better. It may only be on probation, while this
     /// lane is over full for want of a core. Relief does not end that want, so the lead does not come back for it.
     pub fn is_starved_beside(&self, peer: HealthReport) -> bool {
-        let own = self.turns.into_iter().min().unwrap_or(Span::ZERO);
+        // Its trips to us are late too, and after the loss of a region it may have no others.
+        let prompt = PEERS_LATE.max(Span::from(self.health_report.answers) * 2);
         Percent::from(self.health_report.load) >= FULL
-            && own > LATE.max(peer.turns.into()) * 2
-            && Span::from(peer.answers.max(peer.writes)) < PEERS_LATE
+            && self.wait_beyond(peer.turns.into()).is_some()
+            && Span::from(peer.answers) < prompt
+            && Span::from(peer.writes) < PEERS_LATE
+    }
+
+    /// How late others have made its turns in each of the last windows, if that is far more than `peers`.
+    fn wait_beyond(&self, peers: Span) -> Option<Span> {
+        let lasting = self.turns[..LATE_WINDOWS].iter().copied().min();
+        // Each turn of a leader that cannot keep up takes longer than the last, so it must judge itself while it can.
+        let is_swamped = !self.records.is_empty() && self.lasting_lateness() > STALL;
+        let acute = Some(self.turns[0]).filter(|&own| is_swamped && own > LATE * 2);
+        lasting.max(acute).filter(|&own| own > LATE + peers * 2 && peers < PEERS_LATE)
+    }
+
+    /// Of its round trips, in the last windows. Two are enough if they show stalls.
+    fn lasting_lateness(&self) -> Span {
+        let [newest, last, oldest] = self.newest;
+        Some(newest.min(last)).filter(|&it| it > STALL).unwrap_or(newest.min(last).min(oldest))
+    }
+
+    fn starvation(&self, peers: Span, load: Load) -> Option<Sickness> {
+        let wait = self.wait_beyond(peers)?;
+        // Idle neighbours that wake together wait for each other, each for up to half of its time. So
+        // it takes more than that to keep one sick that has been relieved.
+        let is_busy = load.node.saturating_add(load.delays.stopped) > BUSY;
+        // If it cannot keep up, a transfer waits in its queues at least twice.
+        let by = wait.max(self.lasting_lateness() * 2);
+        (is_busy || self.sickness.is_some() && wait > LATE * 2).then_some(Sickness {
+            symptom: Symptom::Turns,
+            by,
+            peers,
+        })
     }
 
     fn is_sick_by_load(&self) -> bool {
         self.sickness.is_some_and(|it| it.symptom == Symptom::Load)
-    }
-
-    /// Whether turns that are late `by` so much count against a node that wants so much of a core.
-    /// Idle neighbours that wake together wait for each other, each for up to half of its time. So
-    /// it takes more than that to keep one sick that has been relieved.
-    fn is_starved(&self, by: Span, wanted: Percent) -> bool {
-        wanted > BUSY || self.sickness.is_some() && by > LATE * 2
     }
 
     /// Lending begins only between unequal loads. But a peer's load leaps with a shorter period, however much
@@ -409,6 +257,12 @@ impl Peers {
     #[inline]
     pub fn is_sick(&self, turn: &Turn, node: NodeId) -> bool {
         self.health.sick_nodes.get(usize::from(node)).is_some_and(|&until| turn.now < until)
+    }
+
+    /// Whether it has said that it is sick within about so long.
+    pub fn was_sick_within(&self, turn: &Turn, node: NodeId, span: Span) -> bool {
+        let until = self.health.sick_nodes.get(usize::from(node));
+        until.is_some_and(|&until| until > Monotonic::ZERO && turn.now < until + span)
     }
 
     /// Whether `peer` has little to do by its own word, and yet has long been late, while a third node answers
@@ -462,13 +316,13 @@ impl Peers {
         health.window_ends = turn.now + WINDOW - Span::from_nanos(timing::TICK.as_nanos() / 2);
         let ticks = std::mem::take(&mut health.ticks);
         health.flat_out = health.flat_out << 1 | u32::from(ticks.flat_out * 2 > ticks.count);
-        health.excused = health.excused << 1 | health.flat_out & 1;
+        let has_stalled_itself = ticks.own_round * 2 > STALL;
+        health.excused = health.excused << 1 | health.flat_out & 1 | u32::from(has_stalled_itself);
         health.health_report.load = (ticks.wanted / ticks.count.max(1)).min(u8::MAX.into()) as u8;
-        let had = 100 - ticks.withheld / ticks.count.max(1);
-        let work = ticks.node / ticks.count.max(1) * had / 100;
-        health.work = (health.work - health.work / 16).max(work as Percent);
+        health.own_rounds.rotate_right(1);
+        health.own_rounds[0] = ticks.own_round;
         health.turns.rotate_right(1);
-        health.turns[0] = wait_for_a_core(ticks.withheld, ticks.count);
+        health.turns[0] = ticks.wait_for_others();
         let turns = health.turns.into_iter().chain(health.stood_still);
         health.health_report.turns = turns.fold(Span::ZERO, Span::max).into();
         health.stood_still.rotate_right(1);
@@ -510,7 +364,13 @@ impl Peers {
         // One that leads nothing sends fewer packets, and so stalls less often.
         let occasions =
             if health.sickness.is_some() || health.has_stalling_sibling { 1 } else { 2 };
-        let unexcused = median(&|it| it.lateness(excused)).max(stalls.lateness(occasions, excused));
+        let own_round = middle(health.own_rounds.into(), true).unwrap_or(Span::ZERO);
+        let unexcused = median(&|it| it.lateness(excused)) - own_round;
+        // Stalls that have ceased were a burst of work. They must not count once the peers have forgotten theirs.
+        let unexcused = match occasions == 1 || stalls.has_fresh(excused) {
+            true => unexcused.max(stalls.lateness(occasions, excused)),
+            false => unexcused,
+        };
         health.unexcused = [health.unexcused[1], unexcused];
         health.newest.rotate_right(1);
         health.newest[0] = median(&|it| it.excess(it.newest()));
@@ -543,11 +403,7 @@ impl Peers {
         let GroupsHealth { writes, is_store_stalled, is_returning } = examination;
         let (counter, health) = (turn.counter(), &mut self.health);
         health.watch_core(turn.load.withheld, counter);
-        health.ticks.count += 1;
-        health.ticks.flat_out += i64::from(turn.load.is_flat_out);
-        health.ticks.wanted += i64::from(turn.load.wanted);
-        health.ticks.node += i64::from(turn.load.node);
-        health.ticks.withheld += i64::from(turn.load.withheld);
+        health.ticks.add(turn.load);
         // It fades, since a disk that is as slow as ours may just have finished a write.
         let faded = Span::from(health.health_report.writes) - timing::TICK;
         health.health_report.writes = writes.max(faded).into();
@@ -568,9 +424,9 @@ impl Peers {
             compare(Symptom::Writes, writes, |it| it.writes).filter(|_| is_store_stalled);
         let of_answers = if_late(Symptom::Answers, &health.unexcused, |it| it.answers);
         // Catching up is no excuse for the rest, since a starved lane never does catch up.
+        let of_turns = middle(told.iter().map(|it| it.turns.into()).collect(), true)
+            .and_then(|peers| health.starvation(peers, turn.load));
         let was_flat_out = health.flat_out.trailing_zeros() as usize <= LATE_WINDOWS;
-        let of_turns = if_late(Symptom::Turns, &health.turns, |it| it.turns)
-            .filter(|it| !was_flat_out && health.is_starved(it.by, turn.load.node));
         let loads = Vec::from_iter(told.iter().map(|it| it.load));
         // Of two followers, one with room is enough to lend to.
         let with_room = told.iter().filter(|&&it| health.finds_room_at(it)).count();
@@ -578,7 +434,10 @@ impl Peers {
         let peers_load = middle(loads, true).unwrap_or(u8::MAX);
         let is_worth_it = !health.has_hot_group
             || 100 * u32::from(peers_load) > SPARE * u32::from(health.health_report.load);
-        let of_load = if_late(Symptom::Load, &health.newest, |it| it.answers)
+        // What peers tell of their answers includes their trips to us, so those with time to spare count as prompt.
+        let answers_if_full: fn(&HealthReport) -> _ =
+            |it| if Percent::from(it.load) < FULL { CompactSpan::ZERO } else { it.answers };
+        let of_load = if_late(Symptom::Load, &health.newest, answers_if_full)
             .filter(|_| was_flat_out && has_room && is_worth_it && health.busiest.is_some());
         health.is_overloaded = of_load.is_some();
         if health.is_overloaded {
@@ -596,70 +455,42 @@ impl Peers {
     }
 }
 
-/// How long twice [`LATE`] of work waits, if so many gauges add up to this many percent.
-fn wait_for_a_core(withheld: i64, count: i64) -> Span {
-    Span::from_nanos(2 * LATE.as_nanos() * withheld / (100 * count - withheld).max(1))
-}
-
 /// The median. Of an even number, callers take the one that gives the lane the benefit of the doubt.
 fn middle<T: Copy + Ord>(mut all: Vec<T>, is_upper: bool) -> Option<T> {
     all.sort_unstable();
     all.get((all.len() + usize::from(is_upper)).checked_sub(1)? / 2).copied()
 }
 
-#[test]
-fn stalls_to_three_peers_count_unless_a_pause_or_one_occasion_explains_them() {
-    let is_late = |windows: &[u32], pauses: u32| {
-        let of = |&windows: &u32| PeerStalls {
-            windows,
-            unexplained: windows & !pauses,
-            longest: STALL * 2,
-        };
-        let by_peer = (0..).zip(windows.iter().map(of)).collect();
-        Stalls { by_peer, late_windows: LATE_WINDOWS }.lateness(2, 0) > Span::ZERO
-    };
-    assert!(is_late(&[0b10_0000, 0b1, 0b1], 0));
-    assert!(!is_late(&[0b10_0001, 0b1, 0b1], 0b1), "one bad peer and a pause");
-    assert!(!is_late(&[0b10, 0b1, 0b1], 0), "one occasion");
-    assert!(!is_late(&[0b10_0001, 0b1], 0), "one bad peer and one other stall");
+#[cfg(test)]
+fn after_windows_of(load: Load) -> Health {
+    let mut ticks = Ticks::default();
+    ticks.add(load);
+    Health { turns: [ticks.wait_for_others(); LATE_WINDOWS + 1], ..Health::default() }
 }
 
 /// Two idle nodes on one core, whose ticks fall together.
 #[test]
 fn an_idle_neighbour_does_not_keep_a_lane_sick() {
-    let (mut health, ms) = (Health::default(), Span::from_millis);
-    assert!(health.is_starved(ms(12), 60) && !health.is_starved(ms(40), 5));
-    let found = Sickness { symptom: Symptom::Turns, by: ms(27), peers: ms(6) };
-    health.judge(Some(found), Monotonic::ZERO);
-    assert!(health.is_starved(ms(40), 5) && !health.is_starved(ms(12), 5));
+    let is_starved = |withheld, node, was_sick: bool| {
+        let load = Load { withheld, node, ..Load::default() };
+        let found = Sickness { symptom: Symptom::Turns, by: LATE * 3, peers: Span::ZERO };
+        let health = Health { sickness: was_sick.then_some(found), ..after_windows_of(load) };
+        health.starvation(Span::ZERO, load).is_some()
+    };
+    assert!(is_starved(38, 60, false) && !is_starved(67, 5, false));
+    assert!(is_starved(67, 5, true) && !is_starved(38, 5, true));
 }
 
 #[test]
-fn a_group_goes_to_another_region_only_for_a_gain_and_to_a_peer_with_room() {
-    let lends = |late_ms, load, peers_load, is_new| {
-        let (mut health, by) = (Health::default(), Span::from_millis(late_ms));
-        health.judge(
-            Some(Sickness { symptom: Symptom::Turns, by, peers: Span::ZERO }),
-            Monotonic::ZERO,
-        );
-        health.health_report.load = load;
-        let peer = HealthReport { load: peers_load, ..HealthReport::default() };
-        health.would_lend_afar(peer, Span::from_millis(60), is_new)
+fn only_what_others_take_starves_a_lane() {
+    use meridian_protocol::ports::Delays;
+    let is_starved = |withheld, delays| {
+        let load = Load { withheld, node: 100, delays, ..Load::default() };
+        after_windows_of(load).starvation(Span::from_millis(2), load).is_some()
     };
-    assert!(!lends(20, 80, 30, false) && lends(90, 80, 80, false));
-    assert!(lends(20, 150, 60, false) && !lends(20, 150, 60, true));
-    assert!(!lends(20, 150, 120, false) && !lends(90, 150, 120, false));
-}
-
-#[test]
-fn a_node_that_gets_much_done_lends_to_another_region_only_if_it_is_far_fuller() {
-    let lends = |work, load| {
-        let (mut health, by) = (Health { work, ..Health::default() }, Span::from_millis(180));
-        let found = Sickness { symptom: Symptom::Answers, by, peers: Span::ZERO };
-        health.judge(Some(found), Monotonic::ZERO);
-        health.health_report.load = load;
-        let peer = HealthReport { load: 60, ..HealthReport::default() };
-        health.would_lend_afar(peer, Span::from_millis(60), false)
-    };
-    assert!(lends(70, 120) && !lends(250, 120) && lends(250, 200));
+    let none = Delays::default();
+    assert!(is_starved(70, Delays { own_use: 25, ..none }), "other processes");
+    assert!(!is_starved(70, Delays { own_use: 70, ..none }), "its own threads");
+    assert!(is_starved(70, Delays { own_use: 70, stolen: 50, ..none }), "other guests");
+    assert!(is_starved(0, Delays { own_use: 20, stopped: 50, ..none }), "stops");
 }

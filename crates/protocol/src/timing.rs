@@ -27,6 +27,9 @@ pub struct Profile {
     pub between_looks: Span,
     /// Once a leader's lane is silent, each replica in line stands this long after the one before.
     pub stagger: Span,
+    /// A new leader begins with all that has waited for it, and followers expect this lag of it for [`STEADY`].
+    /// To depose it for a long turn would pass a longer backlog to the next.
+    pub new_leader_lag: Span,
     /// A successor waits out the old lease, so a longer one than an election would slow failover.
     pub lease: Span,
     /// A lease is renewed when less than this is left of it.
@@ -40,6 +43,7 @@ impl Profile {
         admitted_latency: ms(40),
         between_looks: Span::ZERO,
         stagger: ms(25),
+        new_leader_lag: Span::ZERO,
         lease: ms(150),
         lease_renewal: ms(90),
     };
@@ -50,6 +54,7 @@ impl Profile {
         admitted_latency: ms(400),
         between_looks: TICK,
         stagger: ELECTION_STAGGER,
+        new_leader_lag: ms(150),
         lease: ms(350),
         lease_renewal: ms(230),
     };
@@ -97,6 +102,8 @@ pub const NEARBY: Span = ms(10);
 pub const STEADY: Span = ms(2_000);
 /// Its groups then come back over this long, so that few are on their way if it fails again.
 pub const HANDBACK_SPREAD: Span = ms(2_500);
+/// Under a heavy load, groups return from another region by turns, and all have had theirs in this time.
+pub const HANDBACK_CYCLE: Span = ms(12_000);
 /// A leader whose clock has refused this long hands over. Resynchronising usually takes less.
 pub const CLOCK_GRACE: Span = ms(500);
 /// A replica with no leader for this long asks whether it has been removed.

@@ -23,6 +23,8 @@ const MACHINE_TICK: f64 = 0.01;
 /// Threads that sleep often lose a quarter of their time in waking, so a lane may be full well below 1.
 const LANE_FULL: f64 = 0.7;
 const CORES_FULL: Percent = 90;
+/// The crew of a node that only sends heartbeats uses less of a core than this. Its stops are not worth watching for.
+const IDLE: f64 = 0.03;
 /// Of the threads' time spent waiting for a core. Twice as much of the cores may be in use.
 const SPARE_UNTIL: f64 = 0.25;
 /// Requests a second at which a node begins to keep rounds, and ceases to. Below these a round has too few to save much.
@@ -53,6 +55,7 @@ pub struct Gauge {
     own_round_micros: AtomicU32,
     /// Since the loads were last worked out.
     longest_round_micros: AtomicU32,
+    has_work: AtomicBool,
     pub(super) stops: Arc<Stops>,
     node: AtomicU16,
     requests_per_s: AtomicU32,
@@ -150,6 +153,7 @@ impl Gauge {
             delays: Default::default(),
             own_round_micros: AtomicU32::new(0),
             longest_round_micros: AtomicU32::new(0),
+            has_work: AtomicBool::new(false),
             stops: Arc::default(),
             node: AtomicU16::new(0),
             requests_per_s: AtomicU32::new(0),
@@ -176,7 +180,9 @@ impl Gauge {
     pub fn count_round(&self, late: Duration, took: Duration) {
         if late.max(took) >= SUSPECT {
             self.longest_round_micros.fetch_max(took.as_micros() as u32, Relaxed);
-            self.stops.suspect();
+            if self.has_work.load(Relaxed) {
+                self.stops.suspect();
+            }
         }
     }
 
@@ -245,6 +251,7 @@ impl Gauge {
         let withheld = (wanted - running) / wanted.max(f64::EPSILON);
         self.withheld.store(percent(withheld), Relaxed);
         let seconds = std::mem::take(&mut tally.period).as_secs_f64();
+        self.has_work.store(running / seconds > IDLE, Relaxed);
         let discounted = Duration::from_nanos(self.discounted_nanos.swap(0, Relaxed)).as_secs_f64();
         let node = wanted.max(tally.in_turns.iter().sum()) - discounted;
         self.node.store(percent(node / seconds), Relaxed);
@@ -277,7 +284,7 @@ impl Gauge {
         self.delays.iter().zip(shares).for_each(|(it, share)| it.store(share, Relaxed));
         self.own_round_micros.store(delays.own_round.as_micros() as u32, Relaxed);
         for (flag, in_turns) in self.flat_out.iter().zip(&tally.in_turns) {
-            flag.store(is_flat_out(in_turns / seconds, withheld, delays), Relaxed);
+            flag.store(is_flat_out(in_turns / seconds, delays), Relaxed);
         }
         tally.in_turns.fill(0.0);
     }
@@ -293,11 +300,9 @@ pub fn is_ample(was_ample: bool, requests_per_s: f64) -> bool {
     requests_per_s >= if was_ample { AMPLE_UNTIL } else { AMPLE_FROM }
 }
 
-/// Whether a lane would be as late on any such machine. It takes the shares of the time that the lane
-/// spent in turns, and that its threads were kept from a core.
-pub fn is_flat_out(in_turns: f64, withheld: f64, delays: Delays) -> bool {
-    let running = 1.0 - f64::from(delays.stopped) / 100.0;
-    in_turns * (1.0 - withheld) * running > LANE_FULL || delays.own_use > CORES_FULL
+/// Whether a lane's lateness may be only its own queue. It takes the share of the time that the lane spent in turns.
+pub fn is_flat_out(in_turns: f64, delays: Delays) -> bool {
+    in_turns > LANE_FULL || delays.own_use > CORES_FULL
 }
 
 /// Each lane's part of the time that the crew `wanted` a core. Which lanes share a thread just now

@@ -2,7 +2,7 @@
 //!
 //! The kernel counts none of that as a wait for a core, and a lane cannot tell it from a long turn of its own. So a
 //! thread that does nothing else wakes at fixed times, and counts those that it has missed. It does so only
-//! for a while after a lane has been late, so a quiet node pays nothing.
+//! for a while after a lane with work has been late, so an idle node pays nothing.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;

@@ -75,7 +75,7 @@ pub struct Load {
     pub node: Percent,
     /// What has lately come to each of the node's lanes, on average, in ordinary transfers.
     pub requests_per_s: u32,
-    /// Whether the lane's own work fills a core, or the node's all of its cores.
+    /// Whether the lane's turns fill its time, or the node's work all of its cores.
     pub is_flat_out: bool,
     /// Whether enough requests come from callers that send them whether or not they have been answered.
     /// The node then keeps [rounds](crate::batching::Rounds).

@@ -155,8 +155,18 @@ impl Replica {
     /// How much longer the leader's lane may stay silent.
     fn patience_left(&self, lane: View) -> Option<Span> {
         let awaited = self.awaited()?;
-        let left = self.patience_left_with(lane, awaited)?;
+        let unshown_lag = self.lag_of_leader(lane, awaited) - self.lag_of(lane, awaited);
+        let left = self.patience_left_with(lane, awaited)? + unshown_lag * 2;
         Some(if self.is_leader_too_slow(lane, awaited) { left.min(Span::ZERO) } else { left })
+    }
+
+    /// Round trips show a lag only after the first long turn, which is too late for a new leader.
+    fn lag_of_leader(&self, lane: View, leader: ReplicaId) -> Span {
+        let (term, since) = self.followed_since;
+        // A group's first leader has no backlog.
+        let is_new = term == self.term() && term > 1 && lane.turn.now - since < timing::STEADY;
+        let expected = if is_new { lane.turn.profile.new_leader_lag } else { Span::ZERO };
+        self.lag_of(lane, leader).max(expected)
     }
 
     /// Fronts send such a leader nothing, and its word to a handover target expires on the way. So it counts as
@@ -379,15 +389,17 @@ impl Replica {
     fn election_rank(&self, lane: View) -> i64 {
         let succession = lane.turn.config.topology.succession(self.group);
         let leader = self.awaited().map(ReplicaId::node);
-        let preference = succession.filter(|&node| Some(node) != leader);
-        preference.take_while(|&node| node != self.id.node()).count() as i64
+        let mut preference: Few<_> = succession.filter(|&node| Some(node) != leader).collect();
+        // A sick node would only hand the group on.
+        preference.sort_by_key(|&node| lane.peers.is_sick(lane.turn, node));
+        preference.iter().take_while(|&&node| node != self.id.node()).count() as i64
     }
 
     pub(super) fn await_leader(&mut self, lane: &mut Context) {
         // A slow leader is not gone, and neither is a slow candidate that we have voted for.
         let awaited = ReplicaId(self.raft.raft.vote);
         let lag = match self.leader() {
-            Some(leader) => self.lag_of(lane.view(), leader),
+            Some(leader) => self.lag_of_leader(lane.view(), leader),
             None if awaited.0 == INVALID_ID => self.lag(lane.view()),
             // We have stepped down, and may have the only log that can win once a majority is back.
             None if awaited == self.id => Span::ZERO,
@@ -474,6 +486,9 @@ impl Replica {
             MessageType::MsgAppend | MessageType::MsgHeartbeat => {
                 self.view += u64::from(self.has_long_lacked_leader(lane.view()));
                 (self.leader_heard_at, self.failed_candidacies) = (Some(lane.turn.now), 0);
+                if self.followed_since.0 != term {
+                    self.followed_since = (term, lane.turn.now);
+                }
                 self.await_leader(lane);
             }
             MessageType::MsgRequestVote if self.raft.raft.vote == from.0 => self.await_leader(lane),

@@ -3,8 +3,8 @@
 //! cost time.
 
 use meridian_links::PeerLatency;
-use meridian_model::{GroupId, NodeId};
-use meridian_protocol::ports::Symptom;
+use meridian_model::{Few, GroupId, NodeId};
+use meridian_protocol::ports::{Percent, Symptom};
 use meridian_protocol::timing;
 use meridian_protocol::wire::{CompactSpan, Fitness, LogEnd, ReplicaId};
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -31,6 +31,15 @@ fn fraction_of(group: GroupId) -> i64 {
 /// A node that returns is given its groups one by one.
 fn handback_delay(group: GroupId) -> Span {
     Span::from_nanos((timing::HANDBACK_SPREAD.as_nanos() * fraction_of(group)) >> 16)
+}
+
+/// A node's lanes want a whole core from this load on.
+const HEAVY: Percent = 100;
+
+/// Whether `group` has its turn at that time, in a cycle of that length. A turn outlasts two heartbeats.
+fn has_turn(group: GroupId, time: Timestamp, cycle: Span) -> bool {
+    let begins = (cycle.as_nanos() * fraction_of(group)) >> 16;
+    (time.as_nanos() - begins).rem_euclid(cycle.as_nanos()) < 3 * timing::HEARTBEAT.as_nanos()
 }
 
 /// A `MsgTimeoutNow` that lay in a socket through a pause is for a handover long called off. To stand
@@ -123,26 +132,23 @@ impl Replica {
             return Some(handover_target);
         }
         let well = well.filter(|&node| self.compare_room(lane, node).is_ge());
-        // One follower alone should not get them all.
-        let favoured = (fraction_of(self.group) * (preference.len() as i64 - 1)) >> 16;
         // The backlog of a failover says nothing of the load to come.
         let is_new = lane.turn.now - self.led_since < timing::STEADY * 2;
         let would_lend = |it: &PeerLatency| {
             let afar = it.distance().filter(|&distance| distance > timing::NEARBY);
             lane.peers.health.would_lend(self.group, it.told)
-                && afar.is_none_or(|afar| lane.peers.health.would_lend_afar(it.told, afar, is_new))
+                && afar.is_none_or(|afar| lane.peers.health.would_lend_afar(afar, is_new))
         };
-        let handover_targets =
-            (0..).zip(well).filter(|it| self.trips(lane, it.1).is_some_and(would_lend));
-        // A leader whose frames stall makes its followers catch up again and again, so none would ever be steady.
+        let handover_targets = well.filter(|&it| self.trips(lane, it).is_some_and(would_lend));
+        // A leader whose frames or turns stall makes its followers catch up again and again, so none would ever be steady.
         let sickness = lane.peers.health.sickness;
-        let stalls = sickness.is_some_and(|it| it.symptom == Symptom::Answers);
+        let stalls =
+            sickness.is_some_and(|it| matches!(it.symptom, Symptom::Answers | Symptom::Turns));
         let fit = |node| {
             self.ready(lane, node, Fitness::Fit, if stalls { Span::ZERO } else { timing::STEADY })
         };
-        let handover_targets = handover_targets
-            .filter_map(|(at, node)| Some((loss(node), at != favoured, fit(node)?)));
-        let relief = handover_targets.filter(|it| it.0 < Span::ZERO).min().map(|it| it.2);
+        let handover_targets = handover_targets.filter_map(|it| Some((loss(it), fit(it)?)));
+        let relief = self.best_of(lane, handover_targets.filter(|it| it.0 < Span::ZERO).collect());
 
         // Among those that lead for the preferred leader, only the region matters.
         let is_home = |node| lane.turn.region_of(node) == lane.turn.region_of(preference[0]);
@@ -150,7 +156,9 @@ impl Replica {
             node == preference[0] || !preference.contains(&me) || is_home(node) && !is_home(me)
         };
         let ahead = preference.iter().copied().take_while(|&node| node != me);
-        let mut ahead = ahead.filter(|&node| is_better(node) && self.may_return_to(lane, node));
+        let mut ahead = ahead.filter(|&node| {
+            is_better(node) && self.may_return_to(lane, node) && self.is_time_to_return(lane, node)
+        });
         let wait = timing::STEADY + handback_delay(self.group);
         // A node whose frames are ever later still seems fit, since its word of sickness is late too.
         let is_prompt = |&it: &ReplicaId| {
@@ -179,6 +187,30 @@ impl Replica {
         };
         let last_resort = || others.filter(is_last_resort).find_map(fit);
         relief.or_else(|| ahead.find_map(ready)).or_else(last_resort)
+    }
+
+    /// Of voters that each have a cost in latency. Those that are about as good share a node's groups
+    /// as they would if it died. By the cost alone, one that is nearer by a hair would get them all.
+    fn best_of(&self, lane: View, voters: Few<(Span, ReplicaId)>) -> Option<ReplicaId> {
+        let least = voters.iter().map(|it| it.0).min()?;
+        let place = |voter: &ReplicaId| {
+            let succession = lane.turn.config.topology.succession(self.group);
+            succession.take_while(|&node| node != voter.node()).count()
+        };
+        voters.iter().filter(|it| it.0 - least <= timing::NEARBY).map(|it| it.1).min_by_key(place)
+    }
+
+    /// A handover to another region stops the group for several round trips, and a busy cluster takes about
+    /// a second to work that off. So when a region returns, all leaders take turns by true time.
+    fn is_time_to_return(&self, lane: View, node: NodeId) -> bool {
+        let distance = self.trips(lane, node).and_then(PeerLatency::distance);
+        let is_cheap = lane.turn.load.node < HEAVY || distance <= Some(timing::NEARBY);
+        // One node has fewer groups, and has already waited through its probation.
+        let cycle = match lane.peers.was_sick_within(lane.turn, node, timing::HANDBACK_CYCLE) {
+            true => timing::HANDBACK_SPREAD,
+            false => timing::HANDBACK_CYCLE,
+        };
+        is_cheap || lane.clock.is_ok_and(|now| has_turn(self.group, now.earliest, cycle))
     }
 
     /// A sick node is better only than one in the wrong region. It must be better by far, since it

@@ -143,6 +143,8 @@ pub struct Replica {
     /// How many of its candidacies ran out of time since the group last had a leader.
     failed_candidacies: u8,
     leader_heard_at: Option<Monotonic>,
+    /// The last term whose leader we have heard, and when we first did.
+    followed_since: (u64, Monotonic),
     led_since: Monotonic,
     handover: Option<Handover>,
     /// When each last said so.
@@ -251,6 +253,7 @@ impl Replica {
             unsaved_vote: None,
             failed_candidacies: 0,
             leader_heard_at: None,
+            followed_since: (0, Monotonic::ZERO),
             led_since: lane.turn.now,
             handover: None,
             mending_peers: vec![],

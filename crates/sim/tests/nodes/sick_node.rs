@@ -1,5 +1,8 @@
 //! One node is half broken, and payments go on. They are judged while the fault lasts.
 
+mod returning;
+mod starving;
+
 use meridian_bench::{Config, Load, Mix, Report, Workload};
 use meridian_engine::Symptom;
 use meridian_model::NodeId;

@@ -200,7 +200,7 @@ impl Crew {
         self.loads = (shares.zip(&in_turns))
             .map(|(share, own)| Load {
                 wanted: percent(share / seconds),
-                is_flat_out: policy::is_flat_out(own / seconds, withheld, delays),
+                is_flat_out: policy::is_flat_out(own * stretch / seconds, delays),
                 ..of_node
             })
             .collect();
