@@ -238,6 +238,8 @@ pub enum CopyState {
     Damaged,
     /// It began blank, and may lack some of what it had acknowledged before that.
     Refilling,
+    /// It has yet to rejoin, and its host or its masters say that its disk is old, or have yet to say.
+    Old,
 }
 
 /// The answer from a node with no replica or a blank one. Its fields are as in a [`Report`].

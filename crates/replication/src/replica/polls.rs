@@ -191,6 +191,7 @@ impl Replica {
             copy: match () {
                 () if self.has_withdrawn() => CopyState::Damaged,
                 () if self.is_refilling() => CopyState::Refilling,
+                () if self.is_suspected_old(lane) => CopyState::Old,
                 () => CopyState::Sound,
             },
             wanted: self.wanted_nodes(lane).to_vec(),
