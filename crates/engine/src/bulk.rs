@@ -176,6 +176,12 @@ impl BulkReads {
         let Some(group) = groups.get(job.group) else { return self.finish(job, None) };
         let ledger = group.safe_at(job.at, &job.query).filter(|_| !job.query.is_strong());
         let Some(ledger) = ledger else { return self.finish(job, None) };
+        // After a write-off, the ledger cannot tell which declines are in doubt until it has logged the loss.
+        if matches!(job.query, Query::Scan { scan: Scan::Feed { .. }, .. })
+            && ledger.may_have_unlogged_loss(group.replica.term())
+        {
+            return self.finish(job, Some(Answer::Again));
+        }
         let how = if let Query::Balances { how, .. } = job.query { how } else { ReadMode::Waiting };
         let done = job.balances.len() / how.width();
         let unread = job.unread();

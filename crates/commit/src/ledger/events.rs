@@ -50,7 +50,11 @@ impl<B: Book> Ledger<B> {
             let is_next = |it: &Event| decisions.peek().is_none_or(|next| it.position <= next.0);
             let event = if let Some(opening) = openings.next_if(is_next) {
                 self.with_names(opening)?
-            } else if let Some((position, Decision { transfer, outcome, .. })) = decisions.next() {
+            } else if let Some((position, decision)) = decisions.next() {
+                if self.is_overruled(&decision)? {
+                    continue;
+                }
+                let Decision { transfer, outcome, .. } = decision;
                 let owner = self.book.find(position.identity.owner).ok_or(Unreadable)?;
                 let currency = self.book.account(owner).terms.currency;
                 Event::new(position, Kind::Decided { transfer, outcome, currency })
