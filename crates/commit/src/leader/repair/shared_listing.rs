@@ -81,12 +81,13 @@ impl<B: Book> Leader<'_, B> {
         {
             return;
         }
+        let marked = &self.ledger.state.agreement.half_applied;
+        if lost.iter().any(|it| !marked.contains_key(&it.identity)) {
+            self.leadership.log_agreement(AgreementRecord::HalfApplied(lost.to_vec()));
+        }
         // The peer asks again.
         if matches!(asked.cursor, SharedCursor::Draws(_)) && self.may_yet_date_a_note(asked.after) {
             return;
-        }
-        if !lost.is_empty() {
-            self.leadership.log_agreement(AgreementRecord::HalfApplied(lost.to_vec()));
         }
         let asker = Asker { to, asked, came: self.leadership.floor };
         self.close_then(Timestamp::ZERO, AgreementStep::ListShared(peer, asker));
