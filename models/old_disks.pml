@@ -1,6 +1,6 @@
 /*
  * A start in a group of four or six, beside several old disks. A commit is on a quorum. Then any voters come back on old
- * disks, of which the hosts or the masters notice all but UNNOTICED. They may also suspect a disk that is good.
+ * disks, of which the masters notice all but UNNOTICED. They may also suspect a disk that is good.
  *
  * The start hears any voters, itself included. For each suspect after the first it does without one voter fewer.
  * What must hold: it has heard a voter that still has the commit, if any has. An unnoticed disk beside another old one

@@ -248,7 +248,7 @@ pub enum CopyState {
     Damaged,
     /// It began blank, and may lack some of what it had acknowledged before that.
     Refilling,
-    /// It has yet to rejoin, and its host or its masters say that its disk is old, or have yet to say.
+    /// It has yet to rejoin, and its masters say that its disk is old, or have yet to say.
     Old,
 }
 

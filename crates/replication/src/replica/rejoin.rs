@@ -81,10 +81,9 @@ impl Replica {
         quorums.outdated_if(!self.placement(lane).keeps_count(logged, quorums.wanted()))
     }
 
-    /// See [`CopyState::Old`].
+    /// See [`CopyState::Old`]. A host's signal does not count, since some give one at every power-on.
     pub(super) fn is_suspected_old(&self, lane: View) -> bool {
-        let evidence = lane.turn.rollback_evidence;
-        !self.has_rejoined() && (evidence.is_restored || evidence.may_be_rewound)
+        !self.has_rejoined() && lane.turn.rollback_evidence.may_be_rewound
     }
 
     /// On what the peers have answered since our start. `None` once we have rejoined.

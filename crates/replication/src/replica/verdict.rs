@@ -26,7 +26,7 @@ pub struct Evidence {
     pub quorums: Quorums,
     /// The newest that we know of.
     pub voters: Vec<(NodeId, Word)>,
-    /// The nodes, ours included, whose hosts or masters do not vouch for their disks.
+    /// The nodes, ours included, whose masters do not vouch for their disks.
     pub old: Vec<NodeId>,
     /// The nodes that the search has yet to hear, if it needs one.
     pub unsearched: Vec<NodeId>,
