@@ -174,7 +174,7 @@ impl World {
             let tails = Tails::of(&own);
             let unpacking = [0, 0, 10, 50][config.seed as usize % 4];
             let mut engine = Engine::new(config, disk.clone(), own);
-            engine.unpack_at_random(unpacking);
+            engine.unpack_at_random(if self.is_measured { 0 } else { unpacking });
             engine.recall_past(past);
             nonces.iter().filter(|it| it.0.0 == lane).for_each(|it| engine.restore_nonces(*it.1));
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
@@ -397,6 +397,12 @@ impl World {
     fn send(&mut self, from: Endpoint, to: Endpoint, frame: Vec<u8>, direct: bool) {
         (self.now, to, &frame).hash(&mut self.digest);
         self.narrate_frame(from, to, &frame);
+        if self.is_measured {
+            meridian_engine::probe::kinds_in_frame(&frame).for_each(|kind| self.count(kind));
+            if from.node != to.node {
+                self.count("frames between nodes");
+            }
+        }
         if from.node != to.node {
             let traffic = &mut self.traffic[usize::from(from.node)];
             traffic.frames += 1;

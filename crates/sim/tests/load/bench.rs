@@ -30,6 +30,16 @@ fn a_load_replays_exactly_and_queues_where_work_is_dear() {
     assert!(cheap.confirmed_per_s > 4_500.0 && dear.confirmed_per_s < 3_500.0, "{cheap}\n{dear}");
 }
 
+#[test]
+fn a_measured_load_unpacks_nothing_at_random() {
+    let shape =
+        Shape { lanes: 4, groups: 12, hardware: Some(Hardware::default()), ..Shape::default() };
+    let config = Config::new(Load::Workload(Mix::new(Workload::Uniform, 50_000, 5_000.0, 0.5)));
+    let report = run(LoadRun { is_measured: true, ..LoadRun::new(shape, config, 1) });
+    let counters = &report.servers.counters_per_s;
+    assert!(counters["unpacked"] < 25.0 && counters["sent_transfer_credits"] > 0.0, "{counters:?}");
+}
+
 /// A cut sends a client to three times as many nodes. One that wrote to them all while it read only
 /// so many answers missed every request from then on. Its host is slow and the network uneven, so that
 /// 48 nodes show what took 600. At 30 it did not collapse.
