@@ -97,13 +97,12 @@ fn span_of(seconds: f64) -> Span {
     Span::from_nanos((seconds * 1e9) as i64)
 }
 
-/// What lanes send each other for each transfer that is decided, its reads included.
+/// What lanes send each other for each transfer that is offered, its reads included.
 fn traffic(report: &Report) -> String {
-    let (counters, decided) =
-        (&report.servers.counters_per_s, report.confirmed_per_s + report.declined_per_s);
+    let counters = &report.servers.counters_per_s;
     let each = |prefix: &str| {
         let counted = counters.iter().filter(|it| it.0.starts_with(prefix));
-        counted.fold(0.0, |sum, it| sum + it.1) / decided.max(1.0)
+        counted.fold(0.0, |sum, it| sum + it.1) / report.offered_per_s.max(1.0)
     };
     let mut text = format!(
         "for each transfer: {:.3} frames, {:.3} of them between nodes, and {:.3} messages\n",

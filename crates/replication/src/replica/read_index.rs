@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{Endpoint, Few, NodeId};
 use meridian_protocol::timing;
-use meridian_protocol::wire::{FrontRound, LogEnd, ReadRound, ReplicaId, ReplicaMessage};
+use meridian_protocol::wire::{Asked, FrontRound, LogEnd, ReadRound, ReplicaId, ReplicaMessage};
 use meridian_time::{Monotonic, Span};
 
 use super::Replica;
@@ -41,7 +41,7 @@ pub struct ReadIndex {
 struct FrontAnswers {
     since: Monotonic,
     /// Each with the index at which its log ended.
-    followers: Vec<(ReplicaId, u64)>,
+    followers: Few<(ReplicaId, u64)>,
 }
 
 /// A front's round that a majority has answered.
@@ -194,14 +194,15 @@ impl Replica {
         answer: (ReplicaId, u64),
         round: FrontRound,
     ) -> Option<ConfirmedRound> {
-        let first = || FrontAnswers { since: now, followers: vec![] };
+        let first = || FrontAnswers { since: now, followers: Few::default() };
         let mut answers = self.read_index.of_fronts.remove(&round).unwrap_or_else(first);
         answers.followers.push(answer);
         let has_answered = |voter| answers.followers.iter().any(|it| it.0 == voter);
         let is_confirmed = self.is_majority_with_us(has_answered);
         let is_complete = self.electorate().all(|voter| voter == self.id || has_answered(voter));
         let held = answers.followers.iter().map(|it| it.1).max().filter(|_| is_complete);
-        if !is_complete && self.read_index.of_fronts.len() < FRONT_ROUNDS_MAX {
+        let awaits_more = !is_confirmed || !is_complete && Asked::in_round(round) == Asked::All;
+        if awaits_more && self.read_index.of_fronts.len() < FRONT_ROUNDS_MAX {
             self.read_index.of_fronts.insert(round, answers);
         }
         let held_ahead = held.map(|index| index.saturating_sub(self.applied.index) as usize);

@@ -1,7 +1,7 @@
 //! Small reads that share one timestamp, and the distinct wallets that they need of each group.
 
 use meridian_model::{GroupId, WalletId, fetch_all, fetch_each, prefetch_end};
-use meridian_protocol::wire::{CallId, ReadMode, Sequence, Slice};
+use meridian_protocol::wire::{CallId, FrontRound, ReadMode, Sequence, Slice};
 use meridian_time::{Monotonic, Timestamp};
 
 use crate::front::Admitted;
@@ -73,6 +73,10 @@ struct Place {
 pub struct GroupSlice {
     pub part: Part,
     pub unanswered: u16,
+    /// Whether two reads share one of its wallets.
+    pub has_popular_wallet: bool,
+    /// For its first sending.
+    pub round: Option<FrontRound>,
 }
 
 /// A read that waits at the gate, and the place of a wallet of it that does not exist.
@@ -168,6 +172,10 @@ impl Batch {
                 };
                 self.places.push(Place { slice, last_use: NONE });
                 self.wallets.push(wallet);
+            } else if let Some(slice) =
+                self.slices.get_mut(usize::from(self.places[usize::from(*hint)].slice))
+            {
+                slice.has_popular_wallet = true;
             }
             let place = &mut self.places[usize::from(*hint)];
             let previous = std::mem::replace(&mut place.last_use, self.uses.len() as u16);
@@ -223,7 +231,13 @@ impl Batch {
             Some(slice) if slice.part.group == group => slice.unanswered += 1,
             _ => {
                 *hint = self.slices.len() as u16;
-                self.slices.push(GroupSlice { part: Part::new(group, false), unanswered: 1 });
+                let (part, round) = (Part::new(group, false), None);
+                self.slices.push(GroupSlice {
+                    part,
+                    unanswered: 1,
+                    has_popular_wallet: false,
+                    round,
+                });
             }
         }
         *hint

@@ -190,7 +190,16 @@ impl World {
     }
 
     fn lane_for(&mut self, node: NodeId, request: &Request) -> u16 {
+        static DEAL: std::sync::LazyLock<u32> =
+            std::sync::LazyLock::new(|| std::env::var("DEAL").map_or(0, |it| it.parse().unwrap()));
+        if *DEAL >= 2 && matches!(request, Request::Balances { .. }) {
+            let turn = if *DEAL == 2 { self.now.as_nanos() / 48_000_000 } else { 0 };
+            let own = ((turn + i64::from(node)) % i64::from(self.shape.lanes)) as u16;
+            let batch = meridian_model::scatter(self.now.as_nanos() as u64) as usize;
+            return self.daemon(node).crew.stand_in_for(own, batch);
+        }
         let wallet = match request {
+            Request::Balances { wallets, .. } if *DEAL == 1 => wallets.last().copied(),
             Request::Transfer(transfer) => Some(transfer.identity.owner),
             Request::Balances { wallets, .. } => wallets.first().copied(),
             _ => None,
