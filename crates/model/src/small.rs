@@ -42,11 +42,12 @@ impl<'a> SmallRequest<'a> {
         }
     }
 
-    /// As [`Request::first_wallet`].
+    /// The wallet whose lane takes it. Clients choose the node by a read's first wallet, so its last is the likeliest to
+    /// be led elsewhere. Then only one of a node's lanes asks each such group.
     #[inline(always)]
-    pub fn first_wallet(self) -> WalletId {
+    pub fn lane_wallet(self) -> WalletId {
         match self {
-            Self::Read(read) => read.wallets[0],
+            Self::Read(read) => read.wallets[read.wallets.len() - 1],
             Self::Transfer(transfer) => transfer.identity.owner,
         }
     }

@@ -242,11 +242,6 @@ impl Batching {
         self.period.between_batches(self.load) < self.period.0
     }
 
-    #[inline]
-    pub fn keeps_rounds(&self) -> bool {
-        self.load.is_steady
-    }
-
     /// `None` unless the node keeps rounds.
     #[inline]
     pub fn rounds(&self) -> Option<Rounds> {

@@ -30,11 +30,7 @@ impl Advance {
     pub fn commit_took(&mut self, lane: &Lane, took: Span, count: usize) {
         let batches_overlap =
             lane.turn.config.topology.regions > 1 || lane.turn.batching.starts_twice_a_period();
-        let lingers = if batches_overlap {
-            LINGERS_IF_BATCHES_OVERLAP + i64::from(*super::rounds::TRIAL / 1024)
-        } else {
-            LINGERS_MAX
-        };
+        let lingers = if batches_overlap { LINGERS_IF_BATCHES_OVERLAP } else { LINGERS_MAX };
         let (old, new) = (self.commit, took.min(lane.turn.batching.period.linger() * lingers));
         let count = count as i64;
         self.commit = old + Span::from_nanos((new - old).as_nanos() * count / (MEMORY - 1 + count));

@@ -85,7 +85,7 @@ impl Front {
             calls: Slots::new(count),
             reads: Reads::new(count, lane.turn.config.topology.sharding.groups),
             transfers: Transfers::new(count, lane.turn.config.topology.sharding.groups),
-            rounds: Rounds::new(lane.turn.config.topology.sharding.groups),
+            rounds: Rounds::default(),
             admission: Admission::new(
                 lane.turn.profile,
                 lane.turn.config.limits.requests,

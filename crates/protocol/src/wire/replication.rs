@@ -334,26 +334,6 @@ pub enum ReplicaMessage {
 /// Random, and so names one round of one front.
 pub type FrontRound = std::num::NonZeroU64;
 
-/// Which followers a front has asked in a round. That is its lowest bit, and only says which answers to wait for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Asked {
-    Majority,
-    /// Their logs together show which Prepares had no vote when the round began.
-    All,
-}
-
-impl Asked {
-    #[inline]
-    pub fn round(self, random: u64) -> FrontRound {
-        FrontRound::new(random << 2 | 2 | self as u64).expect("a bit is set")
-    }
-
-    #[inline]
-    pub fn in_round(round: FrontRound) -> Self {
-        if round.get() & 1 == 1 { Self::All } else { Self::Majority }
-    }
-}
-
 /// A round of confirming a leader's term for strong reads, by who began it.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ReadRound {

@@ -30,7 +30,7 @@ pub struct SliceRow {
 
 impl Slice {
     /// These bits of a batch's call are zero.
-    pub const PLACE_BITS: u32 = 11;
+    pub const PLACE_BITS: u32 = 10;
     pub const PLACES_MAX: usize = (1 << Self::PLACE_BITS) - 1;
 
     #[inline(always)]

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{Endpoint, Few, NodeId};
 use meridian_protocol::timing;
-use meridian_protocol::wire::{Asked, FrontRound, LogEnd, ReadRound, ReplicaId, ReplicaMessage};
+use meridian_protocol::wire::{FrontRound, LogEnd, ReadRound, ReplicaId, ReplicaMessage};
 use meridian_time::{Monotonic, Span};
 
 use super::Replica;
@@ -201,8 +201,7 @@ impl Replica {
         let is_confirmed = self.is_majority_with_us(has_answered);
         let is_complete = self.electorate().all(|voter| voter == self.id || has_answered(voter));
         let held = answers.followers.iter().map(|it| it.1).max().filter(|_| is_complete);
-        let awaits_more = !is_confirmed || !is_complete && Asked::in_round(round) == Asked::All;
-        if awaits_more && self.read_index.of_fronts.len() < FRONT_ROUNDS_MAX {
+        if !is_complete && self.read_index.of_fronts.len() < FRONT_ROUNDS_MAX {
             self.read_index.of_fronts.insert(round, answers);
         }
         let held_ahead = held.map(|index| index.saturating_sub(self.applied.index) as usize);

@@ -40,6 +40,32 @@ fn a_measured_load_unpacks_nothing_at_random() {
     assert!(counters["unpacked"] < 25.0 && counters["sent_transfer_credits"] > 0.0, "{counters:?}");
 }
 
+/// The main job's shape, in small. Each figure is for one read.
+#[test]
+fn reads_across_regions_ask_each_group_once_and_seldom_move_up_or_try_again() {
+    let costs = Costs { message: Span::from_micros(12), ..Costs::default() };
+    let shape = Shape {
+        regions: 3,
+        nodes: 6,
+        groups: 24,
+        lanes: 4,
+        real_store: false,
+        lan_delay: Span::from_millis(2),
+        hardware: Some(Hardware { cores: 6, costs, ..Hardware::default() }),
+        ..Shape::default()
+    };
+    let config = Config { warmup: Duration::from_secs(2), ..peak(30_000.0, 0.5) };
+    let report = run(LoadRun { is_measured: true, ..LoadRun::new(shape, config, 1) });
+    let counters = &report.servers.counters_per_s;
+    let [questions, moved_up, retried, blocked] =
+        ["sent_read_question", "reads_moved_up", "reads_retried", "reads_blocked"]
+            .map(|name| counters[name] / counters["reads"]);
+    assert!(
+        questions < 0.0 && moved_up < 0.0 && retried < 2.0 * blocked,
+        "{questions} {moved_up} {retried} {blocked}"
+    );
+}
+
 /// A cut sends a client to three times as many nodes. One that wrote to them all while it read only
 /// so many answers missed every request from then on. Its host is slow and the network uneven, so that
 /// 48 nodes show what took 600. At 30 it did not collapse.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use meridian_protocol::ports::Book;
-use meridian_protocol::wire::{Asked, FrontRound};
+use meridian_protocol::wire::FrontRound;
 use meridian_time::{Monotonic, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -95,11 +95,7 @@ impl<B: Book> Leader<'_, B> {
                 confirmation.voted = confirmation.voted.min(Some(voted));
                 confirmation.round = 0;
             }
-            Some(None)
-                if confirmation.voted <= Some(at) || Asked::in_round(round) == Asked::Majority =>
-            {
-                confirmation.round = 0
-            }
+            Some(None) if confirmation.voted <= Some(at) => confirmation.round = 0,
             _ if confirmation.round <= unconfirmed.confirmed => {}
             _ => return Err(Obstacle::Round(round)),
         }

@@ -16,8 +16,6 @@ use blocked::{BlockedReads, Obstacle, Served};
 use overshoots::Overshoots;
 use slices::Slices;
 use strong::Unconfirmed;
-pub static TRIAL: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("TRIAL").map_or(0, |it| it.parse().unwrap()));
 
 pub struct Reads {
     /// The end of the newest lease that this tenure has committed, and of the newest proposed.

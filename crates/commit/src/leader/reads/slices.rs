@@ -112,25 +112,13 @@ impl<B: Book> Leader<'_, B> {
         }
         self.raise_floor_for_read(at);
         let (confirmation, voted) = match asked.how {
-            ReadMode::Strong(round) => (
-                Some(self.confirmation(round)),
-                Some(
-                    if *super::TRIAL & 128 != 0
-                        && self.lane.turn.is_in_our_region(caller.front.node)
-                    {
-                        self.ledger.state.closed
-                    } else {
-                        self.voted()
-                    },
-                ),
-            ),
+            ReadMode::Strong(round) => (Some(self.confirmation(round)), Some(self.voted())),
             _ => (None, None),
         };
         let (unsent, slots, pending) = (Few::default(), Few::default(), vec![]);
         let mut slice = OpenSlice { caller, at, confirmation, unsent, slots, pending, looks: 0 };
-        let is_near = || self.lane.turn.is_in_our_region(caller.front.node);
-        let waits_for_far_round = self.spans_regions()
-            && confirmation.is_some_and(|it| it.front_round.is_none() || is_near());
+        let waits_for_far_round =
+            self.spans_regions() && confirmation.is_some_and(|it| it.front_round.is_none());
         slice.slots.reserve_exact(if waits_for_far_round { asked.wallets.len() } else { 0 });
         slice.unsent.reserve_exact(asked.wallets.len());
         let is_leased = at <= self.readable() || !self.lane.turn.keeps(Safeguard::Lease);

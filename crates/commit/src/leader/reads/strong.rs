@@ -138,9 +138,6 @@ impl<B: Book> Leader<'_, B> {
     /// were confirmed after it began.
     #[inline]
     pub(super) fn move_up_again(&self, at: Timestamp, slot: Slot, voted: Timestamp) -> Timestamp {
-        if *super::TRIAL & 64 != 0 {
-            return self.move_up(at, slot, voted);
-        }
         self.move_over(&self.leadership.reads.overshoots.foreign, at, slot, voted)
     }
 

@@ -73,8 +73,6 @@ struct Place {
 pub struct GroupSlice {
     pub part: Part,
     pub unanswered: u16,
-    /// Whether two reads share one of its wallets.
-    pub has_popular_wallet: bool,
     /// For its first sending.
     pub round: Option<FrontRound>,
 }
@@ -172,10 +170,6 @@ impl Batch {
                 };
                 self.places.push(Place { slice, last_use: NONE });
                 self.wallets.push(wallet);
-            } else if let Some(slice) =
-                self.slices.get_mut(usize::from(self.places[usize::from(*hint)].slice))
-            {
-                slice.has_popular_wallet = true;
             }
             let place = &mut self.places[usize::from(*hint)];
             let previous = std::mem::replace(&mut place.last_use, self.uses.len() as u16);
@@ -231,12 +225,10 @@ impl Batch {
             Some(slice) if slice.part.group == group => slice.unanswered += 1,
             _ => {
                 *hint = self.slices.len() as u16;
-                let (part, round) = (Part::new(group, false), None);
                 self.slices.push(GroupSlice {
-                    part,
+                    part: Part::new(group, false),
                     unanswered: 1,
-                    has_popular_wallet: false,
-                    round,
+                    round: None,
                 });
             }
         }

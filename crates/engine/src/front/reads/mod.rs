@@ -129,10 +129,7 @@ impl Front {
             lane.turn.counters.reads_shared += batch.shared() as u64;
             let is_leased = batch.kind == Kind::Leased;
             let id = self.reads.insert(lane, batch);
-            if !is_leased
-                && lane.turn.config.topology.regions > 1
-                && *super::rounds::TRIAL & 32 == 0
-            {
+            if !is_leased && lane.turn.config.topology.regions > 1 {
                 self.begin_rounds(lane, id);
             }
             self.seek_stamp(lane, id, is_leased);
@@ -143,7 +140,8 @@ impl Front {
     fn begin_rounds(&mut self, lane: &mut Lane, id: CallId) {
         for slice in &mut self.reads.batches.get(id).expect("it was just inserted").slices {
             let group = slice.part.group;
-            slice.round = self.rounds.begin_for_slice(lane, (id, group), slice.has_popular_wallet);
+            let leader = lane.peers.routes.leader(group);
+            slice.round = leader.and_then(|it| self.rounds.join(lane, (id, group), it));
         }
     }
 
@@ -159,9 +157,6 @@ impl Front {
             for (read, refusal) in Vec::from_iter(refusals) {
                 self.fail_read(lane, (id, read), refusal.into());
             }
-        }
-        if *super::rounds::TRIAL & 32 != 0 && self.reads.batches.get(id).is_some() {
-            self.begin_rounds(lane, id);
         }
         self.send_slices(lane, id, |_| true);
     }
@@ -207,9 +202,6 @@ impl Front {
         let mut answered = std::mem::take(&mut self.reads.answered);
         if let Answer::Slice(rows) = answer {
             batch.fetch(rows.iter().map(|it| it.place));
-            if rows.iter().any(|it| it.from > stamp) {
-                self.rounds.note_moved_up(lane.turn.now, group);
-            }
         }
         let mut take = |place, known| match could_be(&known) {
             true => batch.fill((group, place), known, |read, missing| {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_api::{AnswersBuilder, Spacing, Transit, pb};
 use meridian_client::{Cause, Event};
 use meridian_engine::{RequestTime, Standing, TokenId};
-use meridian_model::{Conditions, NodeId, NodeInfo, Reply, Request};
+use meridian_model::{Conditions, NodeId, NodeInfo, Reply, Request, SmallRequest};
 use meridian_node::policy;
 use meridian_time::Span;
 
@@ -190,16 +190,8 @@ impl World {
     }
 
     fn lane_for(&mut self, node: NodeId, request: &Request) -> u16 {
-        static DEAL: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var("DEAL").map_or(0, |it| it.parse().unwrap()));
-        if *DEAL >= 2 && matches!(request, Request::Balances { .. }) {
-            let turn = if *DEAL == 2 { self.now.as_nanos() / 48_000_000 } else { 0 };
-            let own = ((turn + i64::from(node)) % i64::from(self.shape.lanes)) as u16;
-            let batch = meridian_model::scatter(self.now.as_nanos() as u64) as usize;
-            return self.daemon(node).crew.stand_in_for(own, batch);
-        }
         let wallet = match request {
-            Request::Balances { wallets, .. } if *DEAL == 1 => wallets.last().copied(),
+            _ if let Some(small) = SmallRequest::of(request) => Some(small.lane_wallet()),
             Request::Transfer(transfer) => Some(transfer.identity.owner),
             Request::Balances { wallets, .. } => wallets.first().copied(),
             _ => None,
