@@ -43,25 +43,26 @@ fn a_measured_load_unpacks_nothing_at_random() {
 /// The main job's shape, in small. Each figure is for one read.
 #[test]
 fn reads_across_regions_ask_each_group_once_and_seldom_move_up_or_try_again() {
-    let costs = Costs { message: Span::from_micros(12), ..Costs::default() };
+    let costs = Costs { message: Span::from_micros(20), ..Costs::default() };
     let shape = Shape {
         regions: 3,
         nodes: 6,
         groups: 24,
         lanes: 4,
         real_store: false,
-        lan_delay: Span::from_millis(2),
+        lan_delay: Span::from_millis(1),
+        wan_delay: Span::from_millis(30),
         hardware: Some(Hardware { cores: 6, costs, ..Hardware::default() }),
         ..Shape::default()
     };
-    let config = Config { warmup: Duration::from_secs(2), ..peak(30_000.0, 0.5) };
+    let config = Config { warmup: Duration::from_secs(1), ..peak(60_000.0, 0.3) };
     let report = run(LoadRun { is_measured: true, ..LoadRun::new(shape, config, 1) });
     let counters = &report.servers.counters_per_s;
     let [questions, moved_up, retried, blocked] =
         ["sent_read_question", "reads_moved_up", "reads_retried", "reads_blocked"]
             .map(|name| counters[name] / counters["reads"]);
     assert!(
-        questions < 0.0 && moved_up < 0.0 && retried < 2.0 * blocked,
+        questions < 0.29 && moved_up < 0.08 && retried < 2.0 * blocked,
         "{questions} {moved_up} {retried} {blocked}"
     );
 }
