@@ -31,6 +31,7 @@ use meridian_cluster::{Address, Lookup, Roster};
 use meridian_engine::FRAME_BYTES_MAX;
 use meridian_engine::relay::{LINK_TICK, LinkAction, RelayHeader, Relays, Router, Signal};
 use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_timekeeper::Alarm;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
@@ -38,7 +39,7 @@ use crate::pace::{SharedPeriod, spawn_runtime};
 use crate::port::{self, Accepted, Connection, Place, Port, Socket};
 pub use copy::Duplex;
 pub use copy_pace::Strain;
-use delay::DelayLine;
+use delay::{DelayLine, Parcel};
 use file_versions::FileVersions;
 pub use handshake::Credentials;
 use handshake::HANDSHAKE_TIMEOUT;
@@ -116,7 +117,7 @@ pub struct Transport {
     /// The links on which frames may be waiting for a ride.
     holding: Mutex<BTreeSet<NodeId>>,
     receiver: Box<dyn Receiver>,
-    wan: OnceLock<Arc<DelayLine<Frame>>>,
+    wan: DelayLine<(NodeId, RelayHeader, Parcel)>,
     injected_delay_micros: AtomicU64,
     period: SharedPeriod,
     copies: copy::Permits,
@@ -145,7 +146,7 @@ impl Transport {
             holding: Mutex::default(),
             slots: (0..=NodeId::MAX).map(|_| Slot::default()).collect(),
             receiver: Box::new(receiver),
-            wan: OnceLock::new(),
+            wan: DelayLine::new(),
             injected_delay_micros: AtomicU64::new(0),
             period,
             copies: copy::Permits::default(),
@@ -157,6 +158,8 @@ impl Transport {
         acceptor
             .spawn(port.listen(listener, move |socket, place| this.clone().meet(socket, place)));
         runtime.spawn(transport.clone().watch_links());
+        let _context = runtime.enter();
+        runtime.spawn(transport.clone().release_delayed(Alarm::new()?));
         Ok(transport)
     }
 
@@ -226,33 +229,37 @@ impl Transport {
         };
         frames.sort_by_key(|it| it.to.node);
         for alike in frames.chunk_by(|a, b| (a.to.node, a.direct) == (b.to.node, b.direct)) {
-            let (node, mut way) = (alike[0].to.node, RelayHeader::new(alike[0].direct));
+            let (node, way) = (alike[0].to.node, RelayHeader::new(alike[0].direct));
             let frames = alike.iter().filter(fits);
+            let frames = frames.map(|it| Frame { from, to: it.to, way, payload: &it.frame[..] });
             let taken = match peers.get(usize::from(node)).map(|peer| peer.delay + injected) {
                 None => 0,
                 Some(Duration::ZERO) => {
-                    let next = self.router.lock().route(from.node, node, &mut way);
-                    self.queue(
-                        next,
-                        frames.map(|it| Frame { from, to: it.to, way, payload: &it.frame[..] }),
-                        alike.iter().all(|it| it.may_wait),
-                    )
+                    self.send_alike(node, way, frames, alike.iter().all(|it| it.may_wait))
                 }
-                Some(delay) => frames
-                    .map(|it| Frame {
-                        from,
-                        to: it.to,
-                        way,
-                        payload: Bytes::copy_from_slice(&it.frame),
-                    })
-                    .map(|frame| usize::from(self.wan().delay(frame, delay)))
-                    .sum(),
+                Some(delay) => {
+                    let parcel = Parcel::of(frames);
+                    let count = parcel.count();
+                    if self.wan.delay((node, way, parcel), delay) { count } else { 0 }
+                }
             };
             (taken..alike.len()).for_each(|_| self.count_drop(false));
         }
     }
 
-    /// Queues a frame, our own or one passing through, on the next link of its way.
+    /// Queues frames of ours that all go the same `way` to `node`. Returns how many were not dropped.
+    fn send_alike<'a>(
+        self: &Arc<Self>,
+        node: NodeId,
+        mut way: RelayHeader,
+        frames: impl Iterator<Item = Frame<&'a [u8]>>,
+        may_wait: bool,
+    ) -> usize {
+        let next = self.router.lock().route(self.credentials.me, node, &mut way);
+        self.queue(next, frames.map(|frame| Frame { way, ..frame }), may_wait)
+    }
+
+    /// Queues a frame that is passing through on the next link of its way.
     fn dispatch(
         self: &Arc<Self>,
         last: NodeId,
@@ -352,13 +359,12 @@ impl Transport {
         self.slot(node).link.get_or_init(|| Link::start(self, node))
     }
 
-    fn wan(self: &Arc<Self>) -> &DelayLine<Frame> {
-        self.wan.get_or_init(|| {
-            let this = self.clone();
-            DelayLine::start(move |frame| {
-                this.count_drop(this.dispatch(this.credentials.me, frame))
-            })
-        })
+    async fn release_delayed(self: Arc<Self>, alarm: Alarm) {
+        let release = |(node, way, parcel): (NodeId, RelayHeader, Parcel)| {
+            let taken = self.send_alike(node, way, parcel.frames(), false);
+            (taken..parcel.count()).for_each(|_| self.count_drop(false));
+        };
+        self.wan.run(alarm, release).await
     }
 
     async fn watch_links(self: Arc<Self>) {
