@@ -1,0 +1,57 @@
+//! When in a round a lane's groups are asked to prepare, and so when they had best propose.
+//!
+//! That depends on the network and on the distances between regions. Credits come 1 ms into a round on a quick
+//! network and 7 ms on a slow one, and one that just misses an entry waits half a period for the next.
+
+use meridian_time::Span;
+
+/// The equal parts of the time between two proposals.
+const PARTS: usize = 16;
+/// The choice is made again after this long, from rows that then count half.
+const CHOICE_LASTS: Span = Span::from_millis(250);
+/// Fewer show nothing.
+const ROWS_MIN: u64 = 256;
+
+#[derive(Default)]
+pub struct Arrivals {
+    between: Span,
+    rows: [u64; PARTS],
+    /// Groups propose at the end of this part.
+    chosen: Option<usize>,
+    chosen_at: Span,
+}
+
+impl Arrivals {
+    /// So many rows came at that true `time`, while groups proposed once in `between`.
+    pub fn note(&mut self, rows: usize, time: Span, between: Span) {
+        if between != self.between {
+            *self = Self { between, chosen_at: time, ..Self::default() };
+        }
+        let past = time.as_nanos().rem_euclid(between.as_nanos());
+        self.rows[(past * PARTS as i64 / between.as_nanos()) as usize] += rows as u64;
+        if !(Span::ZERO..CHOICE_LASTS).contains(&(time - self.chosen_at)) {
+            self.chosen_at = time;
+            self.choose();
+        }
+    }
+
+    fn choose(&mut self) {
+        if self.rows.iter().sum::<u64>() < ROWS_MIN {
+            return;
+        }
+        let wait = |end: &usize| -> u64 {
+            (0..PARTS).map(|back| self.rows[(end + PARTS - back) % PARTS] * back as u64).sum()
+        };
+        // Lanes that propose together share packets and syncs, so none moves for little.
+        let best = (0..PARTS).min_by_key(wait);
+        let is_near_best = |old: &usize| best.is_some_and(|it| wait(old) * 7 <= wait(&it) * 8);
+        self.chosen = self.chosen.filter(is_near_best).or(best);
+        self.rows.iter_mut().for_each(|it| *it /= 2);
+    }
+
+    /// How long after each multiple of `between` to propose, so that rows wait least. `None` until enough have come.
+    pub fn best_offset(&self, between: Span) -> Option<Span> {
+        let part = self.chosen.filter(|_| between == self.between)?;
+        Some(Span::from_nanos(between.as_nanos() * (part as i64 + 1) / PARTS as i64))
+    }
+}
