@@ -194,7 +194,6 @@ fn with_names_looked_up(command: Command) -> anyhow::Result<Command> {
 
 fn main() -> ExitCode {
     meridian_heap::keep_freed_memory();
-    meridian_engine::trial::start();
     let cli = parse();
     common::start_logging(matches!(cli.command, Command::Dev(_)));
     match with_names_looked_up(cli.command).and_then(run) {

@@ -34,7 +34,6 @@ mod restore;
 #[cfg(feature = "sabotage")]
 pub use meridian_commit::leader::UnderWay;
 pub use meridian_links::relay;
-pub use meridian_protocol::trial;
 pub use meridian_protocol::batching::{Period, Rounds};
 pub use meridian_protocol::ports::{self, *};
 pub use meridian_protocol::sizes::FRAME_BYTES_MAX;

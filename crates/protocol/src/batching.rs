@@ -11,14 +11,11 @@
 //! Nothing here waits for an answer or times one, so no slow leader, disk, wallet or clock can hold
 //! up the batches of the others. Only cost depends on it: a node that is out of step answers the same.
 
-mod arrivals;
-
 use meridian_model::Topology;
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
 use crate::ports::{Load, Percent, Ride};
 use crate::timing::SWEEP;
-use arrivals::Arrivals;
 
 /// The shortest period but zero. Below it, the timers would cost more than the batches save.
 const PERIOD_MIN: Span = Span::from_micros(750);
@@ -106,27 +103,27 @@ impl Period {
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        crate::trial::or(1, self.sixteenths(6))
+        self.sixteenths(6)
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        crate::trial::or(3, self.sixteenths(2))
+        self.sixteenths(2)
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
     pub fn pace(self) -> Span {
-        crate::trial::or(4, self.sixteenths(1))
+        self.sixteenths(1)
     }
 
     /// The same for a hand. It costs most, since each of its turns sends frames to every other lane.
     pub fn hand_pace(self) -> Span {
-        crate::trial::or(5, self.sixteenths(2))
+        self.sixteenths(2)
     }
 
     /// How long replies wait for more, if the node keeps rounds.
     pub fn reply_wait(self) -> Span {
-        crate::trial::or(8, self.sixteenths(4))
+        self.sixteenths(4)
     }
 
     /// The mean time between the wake-ups of a busy thread that serves clients.
@@ -137,7 +134,7 @@ impl Period {
     /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
     /// In a cluster that has a `beat`, that spaces all packets instead.
     pub fn link_gap(self, beat: Span) -> Span {
-        crate::trial::or(7, self.sixteenths(if beat == Span::ZERO { 8 } else { 0 }))
+        self.sixteenths(if beat == Span::ZERO { 8 } else { 0 })
     }
 
     fn sixteenths(self, count: i64) -> Span {
@@ -185,7 +182,6 @@ pub struct Batching {
     decline_at: Option<Monotonic>,
     busy_until: Monotonic,
     expects_until: Monotonic,
-    arrivals: Arrivals,
 }
 
 impl Batching {
@@ -227,7 +223,6 @@ impl Batching {
         if is_ample_nearby && self.period.0 == PERIOD_AMPLE {
             self.period = Period(PERIOD_AMPLE_NEARBY);
         }
-        if crate::trial::get(0) > 0 { self.period = Period(Span::from_micros(crate::trial::get(0))); self.load.is_steady = true; }
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
     }
 
@@ -308,20 +303,8 @@ impl Batching {
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let between = crate::trial::or(2, self.period.sixteenths(8));
-        let offset = self.arrivals.best_offset(between).filter(|_| crate::trial::get(14) != 0);
-        let at = self.next(between, offset.unwrap_or(self.period_for_hops().linger()));
+        let at = self.next(self.period.sixteenths(8), self.period_for_hops().linger());
         *self.propose_at.get_or_insert(at)
-    }
-
-    /// So many rows have come from their owners, for a group's next entry.
-    #[inline]
-    pub fn note_prepares(&mut self, rows: usize) {
-        if self.is_across_regions && self.load.is_steady {
-            // Those that came while the lane slept until it was to propose were in time.
-            let late = self.propose_at.map_or(Span::ZERO, |at| self.now - at + Span::from_micros(50));
-            self.arrivals.note(rows, self.time - late.max(Span::ZERO), crate::trial::or(2, self.period.sixteenths(8)));
-        }
     }
 
     /// The rest of its batch has come when the groups propose, and a decline that missed that entry

@@ -2,7 +2,6 @@
 //! the limits of time and size, and the [`Turn`] that is under way.
 
 pub mod batching;
-pub mod trial;
 mod budget;
 mod counters;
 mod fair_queue;

@@ -95,11 +95,6 @@ impl Planner {
         period: Duration,
     ) -> &[Worker] {
         let newest: Vec<f64> = lanes.collect();
-        if let n @ (..=-1 | 1..) = meridian_engine::trial::get(6) {
-            for (load, new) in self.lanes.iter_mut().zip(&newest).chain([(&mut self.sockets, &sockets)]) { *load += (new - *load) * NEWEST; }
-            self.workers = (0..self.lanes.len()).map(|l| if n < 0 { l % (-n as usize) } else { 1 + l % (n as usize).min(self.hands_max) }).collect();
-            return &self.workers;
-        }
         let leapt = fullest(&self.workers, &newest, sockets) > SATURATED;
         for (load, new) in self.lanes.iter_mut().zip(newest).chain([(&mut self.sockets, sockets)]) {
             *load += (new - *load) * NEWEST;
@@ -152,7 +147,7 @@ impl Planner {
     /// worker. A flood gets all the hands, since its backlog would grow during each weighing that doubled them.
     pub fn meet_flood(&mut self, round: Duration) -> Option<&[Worker]> {
         // One hand would work it off no sooner.
-        if meridian_engine::trial::get(6) != 0 || round < FLOODED_ROUND || self.uses_hands() || self.hands_max < 2 {
+        if round < FLOODED_ROUND || self.uses_hands() || self.hands_max < 2 {
             return None;
         }
         self.workers = (0..self.lanes.len()).map(|lane| 1 + lane % self.hands_max).collect();

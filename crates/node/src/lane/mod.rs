@@ -189,7 +189,7 @@ impl Lanes {
         let round_at = if gauge.has_crowd() {
             self.period.now()
         } else {
-            let is_worthwhile = match meridian_engine::trial::get(9) { 0 => !self.period.uses_hands() && gauge.has_many_requests(), it => it > 0 };
+            let is_worthwhile = !self.period.uses_hands() && gauge.has_many_requests();
             self.period.next_round().filter(|_| is_worthwhile)?
         };
         Some((round_at.as_nanos() / FRONTS_TURN.as_nanos()) as usize % self.count())

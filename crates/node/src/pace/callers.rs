@@ -100,7 +100,7 @@ impl Effort {
         let is_within_lead = rounds.until_next <= lead;
         let until_next =
             rounds.until_next + if is_within_lead { rounds.between } else { Span::ZERO };
-        (busy * 100 < rounds.between * BUSY_PERCENT).then(|| (until_next - lead).min(meridian_engine::trial::or(10, SLEEP_MAX)))
+        (busy * 100 < rounds.between * BUSY_PERCENT).then(|| (until_next - lead).min(SLEEP_MAX))
     }
 }
 

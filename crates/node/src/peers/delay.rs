@@ -35,8 +35,11 @@ impl Parcel {
 
     pub fn frames(&self) -> impl Iterator<Item = Frame<&[u8]>> {
         let mut rest = &self.payloads[..];
-        self.frames.iter().map(move |&Frame { from, to, way, payload: length }| {
-            Frame { from, to, way, payload: rest.split_off(..length).expect("it was copied") }
+        self.frames.iter().map(move |&Frame { from, to, way, payload: length }| Frame {
+            from,
+            to,
+            way,
+            payload: rest.split_off(..length).expect("it was copied"),
         })
     }
 }

@@ -56,7 +56,6 @@ pub struct Peer {
     pub lookup: Lookup,
     /// Simulated distance, added to each frame that we send it.
     pub delay: Duration,
-    pub is_far: bool,
     pub relays: Relays,
     /// No frame or copy passes between it and us.
     pub is_revoked: bool,
@@ -294,10 +293,7 @@ impl Transport {
 
     /// The least time between two writes to `node`. Replicas and witnesses never wait.
     fn gap(&self, node: NodeId) -> Duration {
-        let switch = if self.peers.load()[usize::from(node)].is_far { 11 } else { 12 };
-        if meridian_engine::trial::get(switch) != 0 {
-            meridian_engine::trial::or(switch, Default::default()).to_duration()
-        } else if self.router.lock().is_direct(node) {
+        if self.router.lock().is_direct(node) {
             Duration::ZERO
         } else {
             self.period.link_gap().to_duration()

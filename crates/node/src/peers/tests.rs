@@ -125,7 +125,6 @@ fn peers_at(ports: [u16; 3], delay: Duration) -> Vec<Peer> {
         address: address(port),
         lookup: Default::default(),
         delay,
-        is_far: false,
         relays: Relays::default(),
     };
     (0..).zip(ports).map(peer).collect()

@@ -592,9 +592,6 @@ impl Message {
     /// The rest may go to any node.
     #[inline]
     pub fn is_urgent(&self) -> bool {
-        if crate::trial::get(13) != 0 && matches!(self, Self::Replica { message: ReplicaMessage::TermConfirmed { round: ReadRound::Front(_), .. }, .. }) {
-            return false;
-        }
         !matches!(
             self,
             Self::Leading { .. }

@@ -194,13 +194,10 @@ impl World {
         }
         let (now, gap) = (self.now, self.period(node).link_gap(self.beat(node)));
         for peer in std::mem::take(&mut self.daemon(node).peers.to_write) {
-            let switch = if peer % 3 != node % 3 { 11 } else { 12 };
-            let is_forced = meridian_engine::trial::get(switch) != 0;
-            let gap = meridian_engine::trial::or(switch, gap);
             let Peers { router, links, .. } = &mut self.daemon(node).peers;
             let link = links.entry(peer).or_default();
             let due = link.written_at + gap;
-            if gap >= GAP_MIN.into() && (is_forced || !router.is_direct(peer)) && !link.is_hurried && due > now {
+            if gap >= GAP_MIN.into() && !router.is_direct(peer) && !link.is_hurried && due > now {
                 if !std::mem::replace(&mut link.is_waiting, true) {
                     self.happen_in(node, on_a_step(due), Inside::LinkDue(peer));
                 }
