@@ -44,6 +44,14 @@ const HEAVY: Percent = 210;
 /// The least period under a heavy load across regions. A batch is split among many more lanes there, and a commit
 /// takes five times as long anyway. It lasts until the load has halved, since it saves a good part of that itself.
 const PERIOD_ACROSS_REGIONS: Period = Period(Span::from_millis(12));
+/// Under a steady load it is taken from this load on. Nodes that share a load then seldom differ in their periods.
+const HEAVY_IF_STEADY: Percent = 170;
+/// Across regions a steady load has [`PERIOD_AMPLE`] from [`THREAD_FULL`], until it is this light.
+const AMPLE_ACROSS_REGIONS_UNTIL: Percent = 40;
+/// Across regions a dozen rounds are under way at once, so answers, votes and commits are due at every moment. Each
+/// would have a packet to itself, on every link. These gaps halve the packets. See journal/packets-across-regions.md.
+const NEAR_GAP_MIN: Span = Span::from_millis(1);
+const FAR_GAP_MIN: Span = Span::from_millis(3);
 /// With more other nodes than this, a cluster is *large*, and most of them are reached through hubs.
 pub const DIRECT_PEERS_MAX: usize = 63;
 /// A lane of a large cluster across regions keeps the longest rounds from so many requests a second, until it has
@@ -131,10 +139,16 @@ impl Period {
         self.sixteenths(2)
     }
 
-    /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
-    /// In a cluster that has a `beat`, that spaces all packets instead.
-    pub fn link_gap(self, beat: Span) -> Span {
-        self.sixteenths(if beat == Span::ZERO { 8 } else { 0 })
+    /// The least time between two packets to a peer, unless a frame hurries. In a cluster that has a `beat`,
+    /// that spaces all packets instead.
+    pub fn link_gap(self, link: LinkKind, beat: Span, rounds: Option<Rounds>) -> Span {
+        match rounds.filter(|it| it.are_across_regions) {
+            _ if beat > Span::ZERO => Span::ZERO,
+            Some(_) if link.is_far => self.sixteenths(8).max(FAR_GAP_MIN),
+            Some(_) => self.sixteenths(3).max(NEAR_GAP_MIN),
+            None if link.is_direct => Span::ZERO,
+            None => self.sixteenths(8),
+        }
     }
 
     fn sixteenths(self, count: i64) -> Span {
@@ -142,14 +156,30 @@ impl Period {
     }
 }
 
+/// What a link's gap depends on.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkKind {
+    /// It leads to another region.
+    pub is_far: bool,
+    /// It leads to a replica or a witness of ours.
+    pub is_direct: bool,
+}
+
 /// When the batches of a node that keeps rounds start.
 #[derive(Clone, Copy, Debug)]
 pub struct Rounds {
     pub until_next: Span,
     pub between: Span,
+    /// Whether they are those of a cluster that spans regions, and is not large.
+    pub are_across_regions: bool,
 }
 
 impl Rounds {
+    /// Whether they are so long that the load is mostly rows, which cost the same on any thread.
+    pub fn are_long(self) -> bool {
+        self.are_across_regions && self.between >= PERIOD_AMPLE
+    }
+
     /// Whether a packet will soon leave that such a frame can wait for.
     pub fn has_ride(self, ride: Ride, is_syncing: impl FnOnce() -> bool) -> bool {
         match ride {
@@ -203,6 +233,22 @@ impl Batching {
         self.is_large && self.is_across_regions && (least..most).contains(&load.requests_per_s)
     }
 
+    /// Across regions a round costs more, and a wait for it matters less.
+    fn least_period(&self, load: Load) -> Period {
+        let heavy = match load.is_steady {
+            _ if self.period >= PERIOD_ACROSS_REGIONS => HEAVY / 2,
+            true => HEAVY_IF_STEADY,
+            false => HEAVY,
+        };
+        let is_ample = self.period.0 >= PERIOD_AMPLE;
+        let full = if is_ample { AMPLE_ACROSS_REGIONS_UNTIL } else { THREAD_FULL };
+        match self.is_across_regions {
+            true if load.node > heavy => PERIOD_ACROSS_REGIONS,
+            true if load.is_steady && load.node >= full => Period(PERIOD_AMPLE),
+            _ => Period::default(),
+        }
+    }
+
     pub fn begin_turn(
         &mut self,
         now: Monotonic,
@@ -210,15 +256,13 @@ impl Batching {
         load: Load,
     ) {
         let middle = |it: Interval| Span::from_nanos((it.earliest + it.error_bound()).as_nanos());
-        let heavy = if self.period >= PERIOD_ACROSS_REGIONS { HEAVY / 2 } else { HEAVY };
+        let least = self.least_period(load);
         let keeps_large_rounds = self.keeps_large_rounds(load);
         (self.period, self.load, self.now) = (self.period.next(load), load, now);
         if keeps_large_rounds {
             (self.period, self.load.is_steady) = (Period(PERIOD_MAX), true);
         }
-        if self.is_across_regions && load.node > heavy {
-            self.period = self.period.max(PERIOD_ACROSS_REGIONS);
-        }
+        self.period = self.period.max(least);
         let is_ample_nearby = load.is_ample && load.node <= HEAVY && !self.is_across_regions;
         if is_ample_nearby && self.period.0 == PERIOD_AMPLE {
             self.period = Period(PERIOD_AMPLE_NEARBY);
@@ -248,7 +292,8 @@ impl Batching {
         self.load.is_steady.then(|| {
             let between = self.between_starts();
             let at = self.start_at.unwrap_or_else(|| self.next(between, Span::ZERO));
-            Rounds { until_next: at - self.now, between }
+            let are_across_regions = self.is_across_regions && !self.is_large;
+            Rounds { until_next: at - self.now, between, are_across_regions }
         })
     }
 
@@ -434,6 +479,17 @@ mod tests {
         };
         assert_eq!(micros(1), [3_000, 6_000, 6_000, 3_000]);
         assert_eq!(micros(3), [3_000, 12_000, 12_000, 3_000]);
+    }
+
+    #[test]
+    fn across_regions_a_steady_load_takes_longer_rounds_before_more_threads_and_does_not_flap() {
+        let batching = &mut Batching { is_across_regions: true, ..Batching::default() };
+        let millis = [80, 90, 50, 160, 180, 120, 100, 45, 35].map(|node| {
+            turn(batching, 0, Load { node, is_steady: true, ..BUSY });
+            (batching.period.0.as_micros() / 1_000, batching.rounds().unwrap().are_long())
+        });
+        assert_eq!(millis.map(|it| it.0), [3, 6, 6, 6, 12, 12, 6, 6, 3]);
+        assert!(millis.iter().all(|&(period, are_long)| are_long == (period > 3)));
     }
 
     #[test]

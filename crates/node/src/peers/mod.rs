@@ -28,8 +28,8 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use meridian_cluster::{Address, Lookup, Roster};
-use meridian_engine::FRAME_BYTES_MAX;
 use meridian_engine::relay::{LINK_TICK, LinkAction, RelayHeader, Relays, Router, Signal};
+use meridian_engine::{FRAME_BYTES_MAX, LinkKind};
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_timekeeper::Alarm;
 use parking_lot::Mutex;
@@ -43,8 +43,8 @@ use delay::{DelayLine, Parcel};
 use file_versions::FileVersions;
 pub use handshake::Credentials;
 use handshake::HANDSHAKE_TIMEOUT;
-pub use link::GAP_MIN;
 use link::Link;
+pub use link::{GAP_MIN, Haste};
 use wire::{Frame, Purpose, ROUTER};
 
 /// What the cluster file says of another node.
@@ -56,6 +56,8 @@ pub struct Peer {
     pub lookup: Lookup,
     /// Simulated distance, added to each frame that we send it.
     pub delay: Duration,
+    /// It is in another region.
+    pub is_far: bool,
     pub relays: Relays,
     /// No frame or copy passes between it and us.
     pub is_revoked: bool,
@@ -66,8 +68,7 @@ pub struct Outgoing {
     pub to: Endpoint,
     pub frame: Vec<u8>,
     pub direct: bool,
-    /// For a later frame to its node, or for [`Transport::send_held`].
-    pub may_wait: bool,
+    pub haste: Haste,
 }
 
 /// The node, as the transport sees it.
@@ -117,7 +118,7 @@ pub struct Transport {
     /// The links on which frames may be waiting for a ride.
     holding: Mutex<BTreeSet<NodeId>>,
     receiver: Box<dyn Receiver>,
-    wan: DelayLine<(NodeId, RelayHeader, Parcel)>,
+    wan: DelayLine<(NodeId, RelayHeader, Haste, Parcel)>,
     injected_delay_micros: AtomicU64,
     period: SharedPeriod,
     copies: copy::Permits,
@@ -230,17 +231,16 @@ impl Transport {
         frames.sort_by_key(|it| it.to.node);
         for alike in frames.chunk_by(|a, b| (a.to.node, a.direct) == (b.to.node, b.direct)) {
             let (node, way) = (alike[0].to.node, RelayHeader::new(alike[0].direct));
+            let haste = Haste::of_all(alike.iter().map(|it| it.haste));
             let frames = alike.iter().filter(fits);
             let frames = frames.map(|it| Frame { from, to: it.to, way, payload: &it.frame[..] });
             let taken = match peers.get(usize::from(node)).map(|peer| peer.delay + injected) {
                 None => 0,
-                Some(Duration::ZERO) => {
-                    self.send_alike(node, way, frames, alike.iter().all(|it| it.may_wait))
-                }
+                Some(Duration::ZERO) => self.send_alike(node, way, frames, haste),
                 Some(delay) => {
                     let parcel = Parcel::of(frames);
                     let count = parcel.count();
-                    if self.wan.delay((node, way, parcel), delay) { count } else { 0 }
+                    if self.wan.delay((node, way, haste, parcel), delay) { count } else { 0 }
                 }
             };
             (taken..alike.len()).for_each(|_| self.count_drop(false));
@@ -253,10 +253,10 @@ impl Transport {
         node: NodeId,
         mut way: RelayHeader,
         frames: impl Iterator<Item = Frame<&'a [u8]>>,
-        may_wait: bool,
+        haste: Haste,
     ) -> usize {
         let next = self.router.lock().route(self.credentials.me, node, &mut way);
-        self.queue(next, frames.map(|frame| Frame { way, ..frame }), may_wait)
+        self.queue(next, frames.map(|frame| Frame { way, ..frame }), haste)
     }
 
     /// Queues a frame that is passing through on the next link of its way.
@@ -266,7 +266,8 @@ impl Transport {
         mut frame: Frame<impl Deref<Target = [u8]>>,
     ) -> bool {
         let next = self.router.lock().route(last, frame.to.node, &mut frame.way);
-        self.file_versions.may_relay_for(last) && self.queue(next, [frame], false) == 1
+        let haste = Haste::of_way(frame.way);
+        self.file_versions.may_relay_for(last) && self.queue(next, [frame], haste) == 1
     }
 
     /// Returns how many were not dropped.
@@ -274,16 +275,12 @@ impl Transport {
         self: &Arc<Self>,
         next: NodeId,
         frames: impl IntoIterator<Item = Frame<impl Deref<Target = [u8]>>>,
-        may_wait: bool,
+        haste: Haste,
     ) -> usize {
-        if may_wait {
+        if haste.may_wait {
             self.holding.lock().insert(next);
         }
-        if self.slot(next).cut_to.load(Relaxed) {
-            0
-        } else {
-            self.link(next).queue(frames, may_wait)
-        }
+        if self.slot(next).cut_to.load(Relaxed) { 0 } else { self.link(next).queue(frames, haste) }
     }
 
     pub fn send_held(self: &Arc<Self>) {
@@ -291,13 +288,11 @@ impl Transport {
         holding.into_iter().for_each(|node| self.link(node).send_held());
     }
 
-    /// The least time between two writes to `node`. Replicas and witnesses never wait.
+    /// The least time between two writes to `node`, unless a frame hurries.
     fn gap(&self, node: NodeId) -> Duration {
-        if self.router.lock().is_direct(node) {
-            Duration::ZERO
-        } else {
-            self.period.link_gap().to_duration()
-        }
+        let is_far = self.peers.load()[usize::from(node)].is_far;
+        let is_direct = self.router.lock().is_direct(node);
+        self.period.link_gap(LinkKind { is_far, is_direct }).to_duration()
     }
 
     /// A relay's word is taken for who sent a frame: every node is trusted with the ledger anyway.
@@ -333,7 +328,8 @@ impl Transport {
             LinkAction::Signal { to, way, signal } => {
                 let [from, to] =
                     [self.credentials.me, to].map(|node| Endpoint { node, lane: ROUTER });
-                self.queue(neighbour, [Frame { from, to, way, payload: signal.encode() }], false);
+                let frame = Frame { from, to, way, payload: signal.encode() };
+                self.queue(neighbour, [frame], Haste::of_way(way));
             }
         }
     }
@@ -360,8 +356,10 @@ impl Transport {
     }
 
     async fn release_delayed(self: Arc<Self>, alarm: Alarm) {
-        let release = |(node, way, parcel): (NodeId, RelayHeader, Parcel)| {
-            let taken = self.send_alike(node, way, parcel.frames(), false);
+        let release = |(node, way, haste, parcel): (NodeId, RelayHeader, Haste, Parcel)| {
+            // No lane would send for them now.
+            let haste = Haste { may_wait: false, ..haste };
+            let taken = self.send_alike(node, way, parcel.frames(), haste);
             (taken..parcel.count()).for_each(|_| self.count_drop(false));
         };
         self.wan.run(alarm, release).await

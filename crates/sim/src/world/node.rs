@@ -358,11 +358,11 @@ impl World {
         match effect {
             Effect::Reply { ticket, reply } => self.take_reply(me, ticket as usize, reply),
             Effect::Replies(_) => unreachable!("they are carried out one by one"),
-            Effect::Send { to, frame, direct, .. } => {
+            Effect::Send { to, frame, direct, hurries, .. } => {
                 if direct {
                     self.direct_links.insert((me.node.min(to.node), me.node.max(to.node)));
                 }
-                self.send(me, to, frame, direct)
+                self.send(me, to, frame, (direct, hurries))
             }
             Effect::Persist(batch) => self.persist(me, batch),
             Effect::Keep(it) => _ = self.process(me.node).nonces.insert((me.lane, it.peer), it),
@@ -394,7 +394,7 @@ impl World {
         }
     }
 
-    fn send(&mut self, from: Endpoint, to: Endpoint, frame: Vec<u8>, direct: bool) {
+    fn send(&mut self, from: Endpoint, to: Endpoint, frame: Vec<u8>, way: (bool, bool)) {
         (self.now, to, &frame).hash(&mut self.digest);
         self.narrate_frame(from, to, &frame);
         if from.node != to.node {
@@ -409,7 +409,7 @@ impl World {
             return;
         }
         if self.shape.hardware.is_some() && from.node != to.node {
-            return self.hand_to_peers((from, to), frame, direct);
+            return self.hand_to_peers((from, to), frame, way);
         }
         let leaves = self.nodes[usize::from(from.node)].core.pass(self.now, frame.len());
         let delay = (leaves - self.now) + self.delay_between(from.node, to.node);
