@@ -8,14 +8,17 @@
 //! Under a steady load the node *keeps rounds*: every request waits for the next batch, however light the
 //! load is. Its other threads then know when they will be needed, and sleep in between.
 //!
-//! Nothing here waits for an answer or times one, so no slow leader, disk, wallet or clock can hold
+//! Nothing here waits for an answer, so no slow leader, disk, wallet or clock can hold
 //! up the batches of the others. Only cost depends on it: a node that is out of step answers the same.
+
+mod arrivals;
 
 use meridian_model::Topology;
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
 use crate::ports::{Load, Percent, Ride};
 use crate::timing::SWEEP;
+use arrivals::{Arrivals, BETWEEN_PROPOSALS};
 
 /// The shortest period but zero. Below it, the timers would cost more than the batches save.
 const PERIOD_MIN: Span = Span::from_micros(750);
@@ -69,6 +72,8 @@ const BATCH_FULL: usize = 2_048;
 const WITHHELD_USUAL: Percent = 25;
 /// For each such step beyond that, a node waits once more as long as its load is worth.
 const WITHHELD_STEP: i64 = 10;
+/// More than a lane's guess at true time moves between two turns.
+const IN_TIME: Span = Span::from_micros(50);
 /// The least time for which a payment waits for money that may be a hop behind it.
 const DECLINE_WAIT: Span = Span::from_millis(1);
 
@@ -212,6 +217,7 @@ pub struct Batching {
     decline_at: Option<Monotonic>,
     busy_until: Monotonic,
     expects_until: Monotonic,
+    arrivals: Arrivals,
 }
 
 impl Batching {
@@ -292,8 +298,7 @@ impl Batching {
         self.load.is_steady.then(|| {
             let between = self.between_starts();
             let at = self.start_at.unwrap_or_else(|| self.next(between, Span::ZERO));
-            let are_across_regions = self.is_across_regions && !self.is_large;
-            Rounds { until_next: at - self.now, between, are_across_regions }
+            Rounds { until_next: at - self.now, between, are_across_regions: self.spans_regions() }
         })
     }
 
@@ -347,9 +352,35 @@ impl Batching {
     }
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
+    /// In long rounds, groups propose when that makes the other groups' credits wait least.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self.next(self.period.sixteenths(8), self.period_for_hops().linger());
+        let linger = self.period_for_hops().linger();
+        let at = match self.has_long_rounds() {
+            true => self.next(BETWEEN_PROPOSALS, self.arrivals.best_offset().unwrap_or(linger)),
+            false => self.next(self.period.sixteenths(8), linger),
+        };
         *self.propose_at.get_or_insert(at)
+    }
+
+    /// So many credits have come for a group's next entry.
+    #[inline]
+    pub fn note_credits(&mut self, rows: usize) {
+        if self.has_long_rounds() {
+            // Those that came while the lane slept until it was to propose were in time.
+            let late = self.propose_at.map_or(Span::ZERO, |at| self.now - at + IN_TIME);
+            self.arrivals.note(rows, self.time - late.max(Span::ZERO));
+        }
+    }
+
+    #[inline]
+    fn has_long_rounds(&self) -> bool {
+        self.load.is_steady && self.spans_regions() && self.period.0 >= PERIOD_AMPLE
+    }
+
+    /// A large cluster has rules of its own.
+    #[inline]
+    fn spans_regions(&self) -> bool {
+        self.is_across_regions && !self.is_large
     }
 
     /// The rest of its batch has come when the groups propose, and a decline that missed that entry
@@ -582,6 +613,34 @@ mod tests {
         turn(batching, 40_000, Load::default());
         batching.decline_waits();
         assert!(batching.proposes() && !batching.declines() && batching.wait() == DECLINE_WAIT);
+    }
+
+    /// The lane that is slow to wake sees most credits only in the turn in which it proposes.
+    #[test]
+    fn in_long_rounds_groups_propose_once_and_just_after_most_credits_have_come() {
+        let load = Load { node: 90, is_steady: true, ..BUSY };
+        for (come_at, is_slow, best) in
+            [(900, false, 1_125), (4_000, false, 4_125), (0, true, 2_250)]
+        {
+            let batching = &mut Batching { is_across_regions: true, ..Batching::default() };
+            let mut offset = 0;
+            for round in (0..200).map(|it| 12_000 * it) {
+                turn(batching, round + come_at, load);
+                batching.note_credits(if is_slow { 0 } else { 50 });
+                batching.records_wait();
+                offset = come_at + batching.wait().as_micros();
+                turn(batching, round + offset + 400, load);
+                batching.note_credits(if is_slow { 50 } else { 0 });
+                assert!(batching.proposes());
+                batching.records_wait();
+                let next = round + offset + 400 + batching.wait().as_micros();
+                turn(batching, next, load);
+                assert!(
+                    batching.proposes() && (round < 1_200_000 || next == round + offset + 6_000)
+                );
+            }
+            assert_eq!(offset, best);
+        }
     }
 
     #[test]
