@@ -352,6 +352,14 @@ impl meridian_engine::Book for Book {
         self.index.is_intact(slots)
     }
 
+    fn check_index_step(&self, slots: Range<Slot>) -> Option<bool> {
+        self.index.check_step(slots)
+    }
+
+    fn extra_check_steps(&self) -> usize {
+        self.index.extra_check_steps()
+    }
+
     fn tallies(
         &self,
         range: &TallyRange,
