@@ -58,8 +58,12 @@ impl Job {
         };
         let read: usize = rows.events.iter().map(Event::rows).sum();
         let left = limit.saturating_sub(read as u32);
-        self.events.append(&mut rows.events);
         self.rest = page.next.filter(|_| left > 0).map(|scan| (scan, left));
+        if self.events.is_empty() {
+            std::mem::swap(&mut self.events, &mut rows.events);
+            self.events.reserve_exact(self.rest.map_or(0, |_| left as usize));
+        }
+        self.events.append(&mut rows.events);
         if self.rest.is_none() {
             rows.events = std::mem::take(&mut self.events);
         }

@@ -173,7 +173,9 @@ impl<B: Book> Ledger<B> {
         let Some(is_intact) = self.book.check_index_step(digests.slots(segment)) else {
             return false;
         };
-        self.note(digests.check_wallets(&self.book, segment).and(require(is_intact, INDEX_CHANGED)));
+        self.note(
+            digests.check_wallets(&self.book, segment).and(require(is_intact, INDEX_CHANGED)),
+        );
         true
     }
 

@@ -39,11 +39,9 @@ impl<B: Book> Ledger<B> {
         };
         let mut openings =
             self.openings(after.timestamp, until.timestamp).filter_map(place).peekable();
-        for step in 0..2 {
-            for (position, _) in &decisions {
-                self.book.prefetch_wallet(position.identity.owner, step);
-            }
-        }
+        // Their cache misses overlap, those of their terms too.
+        let owners = Vec::from_iter(decisions.iter().map(|it| it.0.identity.owner));
+        self.book.find_all(&owners, &mut Vec::with_capacity(owners.len()));
         let (mut events, mut rows) = (Vec::with_capacity(decisions.len()), 0);
         let mut decisions = decisions.into_iter().peekable();
         while rows < limit {

@@ -16,7 +16,7 @@ use super::index::HashIndex;
 use super::parity::{Flipped, parity, parity_of_word};
 use super::postings::Link;
 use super::sorting::{Order, sort};
-use crate::book::{Encoded, Firsts};
+use crate::book::FirstDecisions;
 use crate::codec::{self, unsign};
 use crate::host::Host;
 
@@ -187,13 +187,13 @@ impl Decisions {
         (PackedDecision { content, ..decision }, padded)
     }
 
-    pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> Result<(), Flipped> {
+    pub fn journal(&self, firsts: &mut FirstDecisions) -> Result<(), Flipped> {
         for (zone, &(oldest, newest)) in (0..).zip(&self.zones) {
             if firsts.overlaps(oldest, newest) {
                 for row in zone * ZONE_ROWS..self.len().min((zone + 1) * ZONE_ROWS) {
                     let row = &self.rows[row];
                     if firsts.wants(row.position()) || !row.is_intact() {
-                        firsts.offer_decision(&self.checked(row)?);
+                        firsts.offer(&self.checked(row)?);
                     }
                 }
             }
