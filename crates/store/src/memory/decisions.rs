@@ -359,7 +359,7 @@ fn no_flipped_bit_hides_or_changes_a_decision() {
         let Some(byte) = row.iter_mut().chain(&mut decisions.pages[0]).nth(bit / 8) else { break };
         *byte ^= 1 << (bit % 8);
         assert_eq!(index.find(&decisions, identity), Err(Flipped), "bit {bit}");
-        let mut firsts = Firsts::new(Position::end_of(Timestamp::ZERO), Timestamp::MAX, 9);
+        let mut firsts = FirstDecisions::new(Position::end_of(Timestamp::ZERO), Timestamp::MAX, 9);
         assert_eq!(decisions.journal(&mut firsts), Err(Flipped), "bit {bit}");
     }
 }

@@ -126,7 +126,7 @@ mod tests {
         let index = many_reservations();
         assert_eq!((steps_and_verdict(&index), index.extra_check_steps()), ((11, true), 10));
         for (slot, nanos) in [(0, 1), (4, 20_000), (8, ROWS as i64 - 3)] {
-            let faults: [fn(&mut Part, (Slot, Timestamp)); 3] = [
+            let faults: [fn(&mut Part, _); 3] = [
                 |part, key| _ = part.reserved.add(key, 1),
                 |part, key| part.reserved.spoil(key, |_, amount| *amount ^= 8),
                 |part, (slot, _)| {
