@@ -9,7 +9,8 @@ So a group gave 5.5 pages of 4,096 events a second, or 22,000 events, whether th
 
 **Wrong guesses.** `rows_beside_payers` allowed 2.5 million a second on those nodes. The lanes' share for bulk reads allows about 160,000 for each. Reading from the runs adds a few milliseconds to a page.
 
-**The fix.** A round takes a new timestamp only once all groups have been read up to the last (`Feed::begin_round`). Until then it keeps that one, or takes that of a second ago, so quiet groups still tell of their losses.
+**The fix.** A round asks for the present only once all groups have been read up to the last timestamp, or if that took under 50 ms (`Feed::begin_round`). Until then it adds a nanosecond, or takes the time of a second ago.
+A first version kept the timestamp as it was. Two tests showed that a quiet group was then not asked again, and so did not tell of its losses before its buffered events were sent.
 A page that need not wait takes about 25 ms.
 
 `scripts/bench.sh feed --consumers 3 --rate 100000 --seconds 12 --wallets 2000000 -- --nodes 6 --regions 3 --wan-ms 60 --groups 3 --lanes 1` gives each group the 33,000 events a second that it has among 36. On four cores of a very busy machine:
@@ -18,6 +19,8 @@ A page that need not wait takes about 25 ms.
 |---|---|---|
 | before | 3,768, and rising | 6,569 |
 | after, three runs | 389, 527, 572 | 613, 1,103, 1,031 |
+
+With a region cut off, six partitions at 10,000/s were at most 1.0 s behind.
 
 **The test.** `a_feed_waits_for_the_present_once_for_all_the_pages_that_are_safe` counts the pages that wait.
 

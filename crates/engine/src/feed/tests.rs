@@ -101,6 +101,16 @@ fn events_that_were_read_but_not_sent_before_a_loss_are_dropped() {
 }
 
 #[test]
+fn a_feed_that_is_behind_still_hears_of_a_loss_in_a_group_that_it_has_read_to_the_end() {
+    let slow = group(&[1, 2, 3, 4, 5], &[]);
+    let mut feed = Feed::new(Query::after_time(Timestamp::ZERO), 2, 4);
+    round(&mut feed, &[group(&[30], &[]), slow.clone()], END).unwrap();
+    let (after, later) = ([group(&[25], &[20]), slow], END + QUICK_ROUND * 2);
+    let rest = [(); 2].map(|()| round(&mut feed, &after, later).unwrap()).concat();
+    assert_eq!(without_watermarks(&rest), [event(5, 5).position, event(25, 25).position]);
+}
+
+#[test]
 fn nothing_that_was_read_before_a_new_process_served_is_sent_after_that_is_told() {
     let slow = group(&[1, 2, 3, 4, 5], &[]);
     let mut feed = Feed::new(Query::after_time(Timestamp::ZERO), 2, 4);
