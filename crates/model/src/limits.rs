@@ -220,7 +220,7 @@ impl Request {
             Self::Wallets { wallets, .. } | Self::Settled { wallets } => {
                 weight_of_read(wallets.len())
             }
-            Self::Open { wallets, .. } => 1 + wallets.len() / 64,
+            Self::Open { wallets, .. } => 1 + wallets.len() / OPENED_PER_WEIGHT,
             Self::OpenNamed { wallets, .. } => 1 + wallets.len() / 4,
             // It has one row, for which it seeks in each run.
             Self::Scan { scan: crate::Scan::Name { .. }, .. } => 3,
@@ -253,6 +253,7 @@ impl Request {
 
 pub const LEGS_PER_WEIGHT: usize = 2;
 pub const WALLETS_PER_WEIGHT: usize = 4;
+const OPENED_PER_WEIGHT: usize = 16;
 /// So a reference alone adds nothing.
 pub const MEMO_BYTES_PER_WEIGHT: usize = crate::REFERENCE_BYTES_MAX + 1;
 pub const PAGE_WEIGHT: usize = 16;

@@ -18,8 +18,8 @@ const CALM: Span = Span::from_secs(1);
 const GROWTH_SHARE: i64 = 4;
 /// That is cut short once nodes have called their overload lasting for this long, at their full speed.
 const SURGE_MAX: Span = Span::from_secs(1);
-/// A backlog is small if the cluster answers so many times as much in a second.
-const SMALL_SHARE: i64 = 4;
+/// A backlog is small if the cluster answers in a second so many times the items that are past their first try.
+const SMALL_SHARE: i64 = 8;
 /// A window grows by one for so many answers, so about one try in as many is refused by its node.
 const ANSWERS_PER_PLACE: usize = 16;
 
@@ -141,7 +141,8 @@ impl Refusals {
             let rate = run.surge.as_ref().and_then(|surge| surge.per_second(now));
             let has_lasted = now - run.growing_since >= self.growth_max
                 || rate.is_some_and(|rate| rate >= self.best_per_s * 7 / 8);
-            let is_small = backlog as i64 * SMALL_SHARE < self.best_per_s;
+            let held_up = backlog.saturating_sub(self.windows.iter().map(|it| it.out).sum());
+            let is_small = held_up as i64 * SMALL_SHARE < self.best_per_s;
             run.is_lasting |= has_lasted && !is_small && now >= self.excused_until;
         }
         run.last = now;

@@ -77,8 +77,10 @@ impl<T> Admission<T> {
             | Request::Scan { .. }
             | Request::Now => None,
         };
+        // A wide one has been charged its weight by its own limit, and must not hold up its token's ordinary ones.
+        let weight = if request.is_bulk() { 1 } else { request.weight() };
         // What needs no leader has the window after the last group's.
-        self.seat(window.unwrap_or(WindowId::new(sharding.groups, true)), request.weight())
+        self.seat(window.unwrap_or(WindowId::new(sharding.groups, true)), weight)
     }
 }
 

@@ -52,9 +52,8 @@ const AFTERMATH: Span = Span::from_secs(2);
 const HELD_PER_ROOM: usize = 16;
 /// The same for all that waits for groups which are stuck, so some is left for the leaders that work.
 const STUCK_PER_ROOM: usize = 3;
-/// No request counts as more than one such part of a lane's room. The wider ones have a limit of their own, and
-/// must not hold up their token's ordinary ones.
-const HEAVIEST_SHARE: usize = 256;
+/// No request counts as more than one such part of a lane's room.
+const HEAVIEST_SHARE: usize = 64;
 
 pub enum AdmissionDecision {
     Start,

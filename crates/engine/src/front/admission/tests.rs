@@ -358,17 +358,16 @@ fn the_queue_for_a_new_leader_is_no_overload_at_first() {
     assert!(scene.refused.iter().any(|it| (it.0, it.2) == (0, Overload::Lasting)));
 }
 
-/// Between two bursts the quiet token has as much under way as the flood.
 #[test]
 fn a_flood_that_comes_in_bursts_is_still_the_cause_between_them() {
-    let mut scene = Scene { quiet: [10, 0], ..Scene::new() };
-    for _ in 0..20 {
-        scene.run(20, [1_000, 0]);
-        scene.run(80, [0; 2]);
-    }
-    scene.run(200, [0; 2]);
-    let [flood, quiet] = [0, QUIET].map(|it| scene.admission.shares.of(it).held());
-    assert!(flood < 2 * quiet && scene.admission.is_light(QUIET) && !scene.admission.is_light(0));
-    scene.run(6_000, [10, 0]);
-    assert!(!scene.admission.is_light(QUIET) && !scene.admission.is_light(0));
+    let mut shares = Shares::default();
+    shares.change(QUIET, |it| it.under_way = 1_500);
+    shares.change(0, |it| (it.under_way, it.queued) = (2_500, 20_000));
+    shares.note_peak(MILLISECOND * 10);
+    shares.change(0, |it| it.queued = 0);
+    let mut are_light_after = |millis| {
+        (0..millis / 10).for_each(|_| shares.note_peak(MILLISECOND * 10));
+        [0, QUIET].map(|it| shares.is_light(it))
+    };
+    assert_eq!([are_light_after(500), are_light_after(3_000)], [[false, true], [false; 2]]);
 }
