@@ -8,8 +8,8 @@ Three nodes of one core each and 18 groups were kept busy with one kind at a tim
 
 | request | µs | weight before | weight now |
 |---|---|---|---|
-| plain transfer of 2, 4, 16, 64 legs | 17, 23, 80, 326 | 1, 2, 5, 17 | 1, 2, 8, 32 |
-| the same with all legs but one debits: 4, 16, 64 | 30, 92, 299 | 2, 5, 17 | 2, 8, 32 |
+| plain transfer of 2, 4, 16, 64 legs | 17, 23, 80, 326 | 1, 2, 5, 17 | 1, 1, 7, 31 |
+| the same with all legs but one debits: 4, 16, 64 | 30, 92, 299 | 2, 5, 17 | 1, 7, 31 |
 | hold of 2, 8, 64 legs | 46, 110, 500 | 1, 3, 17 | 4, 10, 66 |
 | the same with all legs but one debits: 16, 64 | 350, 1,190 | 5, 17 | 18, 66 |
 | hold of 2 legs with a kilobyte of keys and metadata | 148 | 1 | 11 |
@@ -40,6 +40,7 @@ At 10,000 a second it missed nothing beside plain transfers of 2 to 1,000 legs, 
 ## Wrong guesses
 - We took the resends after a power cut for the overload. They were a sign of it: the lanes were half idle, and their room was full of transfers that could not end.
 - We took a token's present share for enough. A flood that rests after each refusal holds little between its bursts, and a light token was then shed with a hint of seconds: one payment waited 6.9 s. A token's peak now counts for about a second.
+- We gave four legs a weight of two. That halved the room for a backlog of exchanges, and the p99 of `a_dealer_gets_over_a_backlog_at_six_times_the_rate` went from 32 to 54 ms.
 
 ## What is still poor
 - The light token's median is about 100 ms beside a flood, where it is 7 ms alone. The flood keeps 4,096 of weight under way in each lane, and leaders take work in the order of its arrival.

@@ -195,10 +195,11 @@ pub const fn charge_for_frames(bytes: usize) -> usize {
 // The cost of a request is counted in weight, of which an ordinary transfer has one. Admission, every queue in which
 // tokens take turns, and the limits on reads and wide transfers all go by it.
 
-/// An operation is planned, and is in no section. journal/admission-by-cost.md has what each kind was measured to take.
+/// A payment with two fees, or an exchange, is still an ordinary one. An operation is planned, and is in no section.
+/// journal/admission-by-cost.md has what each kind was measured to take.
 #[inline(always)]
 pub const fn weight_of_write(legs: usize, is_operation: bool, memo_bytes: usize) -> usize {
-    let of_legs = if is_operation { 1 + legs } else { legs.saturating_sub(2) / LEGS_PER_WEIGHT };
+    let of_legs = if is_operation { 1 + legs } else { legs.saturating_sub(3) / LEGS_PER_WEIGHT };
     1 + of_legs + memo_bytes / MEMO_BYTES_PER_WEIGHT
 }
 
@@ -501,5 +502,5 @@ fn a_transfer_weighs_the_same_in_each_of_its_forms() {
             assert_eq!([packed.weight(), unpacked], [request.weight(); 2]);
             request.weight()
         });
-    assert_eq!(weights, [1, 1, 8, 8, 8]);
+    assert_eq!(weights, [1, 1, 7, 7, 8]);
 }

@@ -304,7 +304,7 @@ fn a_lane_starts_fewer_requests_the_more_legs_they_have() {
             admission.seat(writes_of(0), meridian_model::limits::weight_of_write(legs, false, 0));
         start_all(&mut admission, Monotonic::ZERO, seat, 0)
     });
-    assert_eq!(started, [8_192, 1_024, 256]);
+    assert_eq!(started, [8_192, 1_171, 265]);
 }
 
 #[test]
