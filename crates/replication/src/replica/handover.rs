@@ -33,8 +33,8 @@ fn handback_delay(group: GroupId) -> Span {
     Span::from_nanos((timing::HANDBACK_SPREAD.as_nanos() * fraction_of(group)) >> 16)
 }
 
-/// A node's lanes want a whole core from this load on.
-const HEAVY: Percent = 100;
+/// From this load on, a node's lanes need about as long to work off a pause as it lasted.
+const HEAVY: Percent = 50;
 
 /// Whether `group` has its turn at that time, in a cycle of that length. A turn outlasts two heartbeats.
 fn has_turn(group: GroupId, time: Timestamp, cycle: Span) -> bool {
