@@ -51,6 +51,9 @@ It now falls sick only while a stall is fresh. That comes from the times in the 
 - *Timing a fixed computation,* to find a slower processor, was not built. It would find thermal throttling and little else.
 
 ## What stands in the way
+All the figures here are from before each replica had a lane of its own, and before admission went by weight. With those, the test with three quarters stolen has its p99 back after five seconds, which it had not before.
+The next two points were not measured again.
+
 - **A starved leader still costs more than a dead one.** With messages at 10 µs and 50,000/s, the longest waits were 1.5 to 2.0 s against 0.7 s, and nothing was missed. Its word leaves at the end of a long turn.
 - **With messages at 60 µs, the successor of the fee wallet's group can still collapse.** Two of four patterns missed 2,185 and 4,501 requests, all of them sent within 3 s of the fault. That lane leads two groups, and its turns reach 700 ms.
   A bound on the frames that one turn takes should help both, and was not tried.

@@ -36,14 +36,7 @@ fn misses_nothing_beside(sickness: Sickness) -> bool {
 }
 
 #[test]
-fn a_leader_that_loses_three_quarters_of_its_cpu_to_other_guests_costs_no_request() {
-    misses_nothing_beside(Stolen(75));
-}
-
-/// The lane that takes over is almost full with its own group and the busy one.
-#[test]
-#[should_panic(expected = "the backlog outlasts")]
-fn known_bug_a_starved_leaders_backlog_can_take_over_five_seconds_to_work_off() {
+fn a_leader_that_loses_three_quarters_of_its_cpu_to_other_guests_is_done_without() {
     assert!(misses_nothing_beside(Stolen(75)), "the backlog outlasts five seconds");
 }
 
