@@ -371,3 +371,29 @@ fn a_flood_that_comes_in_bursts_is_still_the_cause_between_them() {
     };
     assert_eq!([are_light_after(500), are_light_after(3_000)], [[false, true], [false; 2]]);
 }
+
+#[test]
+#[should_panic(expected = "beside the flood")]
+fn known_bug_a_light_token_waits_behind_what_a_flood_has_under_way() {
+    let mut scene = Scene { quiet: [5, 0], ..Scene::new() };
+    scene.run(3_000, [150, 0]);
+    let is_quiet = |it: &&(_, _, TokenId)| it.2 == QUIET;
+    let waited = scene.now - scene.under_way[0].iter().find(is_quiet).unwrap().0;
+    assert!(waited <= scene.commit * 3, "it waits {waited} beside the flood");
+}
+
+#[test]
+#[should_panic(expected = "is kept out")]
+fn known_bug_reads_that_wait_for_one_wallet_keep_out_their_groups_other_reads() {
+    let (mut admission, mut now) =
+        (Admission::new(Profile::ONE_REGION, REQUESTS_MAX, 1, 32), Monotonic::ZERO);
+    let read = admission.seat(WindowId::new(0, true), 1);
+    for _ in 0..2_000 {
+        now += MILLISECOND;
+        let decision = admission.decide(now, read.window, 0, Span::ZERO, 0);
+        assert!(matches!(decision, AdmissionDecision::Start), "a read is kept out");
+        // One is answered at once, and the other is of the blocked wallet.
+        (0..2).for_each(|_| admission.start(now, read, 0));
+        admission.finish(now, read, 0);
+    }
+}
