@@ -109,10 +109,12 @@ pub fn is_unanswered_for_too_long(
 /// For a question that is to be asked again later. The leader is full, which more asking would only make worse.
 pub fn put_off(lane: &mut Lane, part: &mut Part, is_transfer: bool, arrived: Monotonic) {
     part.tries = part.tries.saturating_add(1);
+    let age = lane.turn.now - arrived;
     let most = match is_transfer {
         // No failover takes this long, so it is waiting for something that is overloaded or gone.
-        true if lane.turn.now - arrived > timing::ATTEMPT => timing::RESEND,
-        true => timing::RESEND.min(timing::SWEEP * (1 << (part.tries - 1).min(7))),
+        true if age > timing::ATTEMPT => timing::RESEND,
+        true => (timing::SWEEP * (1 << (part.tries - 1).min(7)))
+            .min(timing::YOUNG.max(Span::from_nanos(age.as_nanos() / 8))),
         false => timing::SWEEP * (1 << part.tries.min(7)),
     };
     (part.not_before, part.sent) = (lane.turn.now + lane.turn.jitter(most), None);
@@ -136,7 +138,7 @@ pub fn put_off_transfer(
 }
 
 /// A transfer that has been put off goes at once if one of its groups has a new leader, and none lacks one.
-pub fn end_back_off_if_rerouted(lane: &Lane, call: &mut Call) {
+pub fn end_back_off_if_rerouted(lane: &mut Lane, call: &mut Call) {
     if let (Request::Transfer(transfer), Stage::Asking(asking)) = (&call.request, &mut call.stage)
         && let [part] = &mut asking.parts[..]
         && part.not_before > lane.turn.now
@@ -146,9 +148,9 @@ pub fn end_back_off_if_rerouted(lane: &Lane, call: &mut Call) {
     }
 }
 
-/// It is zero just if a group has none. Two others that are equal by chance only cost the rest of a back-off.
-fn digest_of_leaders(lane: &Lane, transfer: &Transfer) -> u8 {
-    let mut nodes = groups_of(lane, transfer).map(|it| lane.peers.routes.leader(it));
+/// It is zero just if a group has none, which is then looked for. Two others that are equal by chance only cost the rest of a back-off.
+fn digest_of_leaders(lane: &mut Lane, transfer: &Transfer) -> u8 {
+    let mut nodes = groups_of(lane, transfer).map(|it| lane.peers.route(&lane.turn, it));
     let sum = nodes.try_fold(0, |sum, it| Some(scatter(sum ^ (u64::from(it?.node) + 1))));
     sum.map_or(0, |it| ((it >> 56) as u8).max(1))
 }

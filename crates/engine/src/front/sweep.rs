@@ -45,9 +45,7 @@ impl Front {
         let (rows_resent, has_section_ended) = self.sweep_sections(lane, time, ROWS_PER_SWEEP);
         let mut resent = rows_resent / ROWS_PER_CALL;
         for call in self.calls.due_by(time, lane.turn.now + lane.turn.profile.between_looks) {
-            if is_rerouted {
-                end_back_off_if_rerouted(lane, call);
-            }
+            end_back_off_if_rerouted(lane, call);
             blame_leaderless(lane, &mut self.admission, call);
             if let Some(failure) = overdue(lane, Life::of(call)) {
                 failed.push((call.id, failure));

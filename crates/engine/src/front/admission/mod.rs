@@ -178,10 +178,29 @@ impl<T> Admission<T> {
         self.shares.is_light(token)
     }
 
-    /// What one token has under way does not hold up the others, until they have a third as much.
+    /// What one token has under way does not hold up a lighter one, until that has as much. Turns in one
+    /// queue would not do, since most of the lighter one's requests may be for one leader.
+    fn is_crowded_out(&self, token: TokenId) -> bool {
+        self.shares.is_crowded_out(token, self.all.under_way, 2 * self.free)
+    }
+
     fn may_pass(&self, window: WindowId, token: TokenId) -> bool {
-        self.shares.is_crowded_out(token, self.all.under_way)
-            && self.queues[window.index()].requests.weight_of(token) == 0
+        self.is_crowded_out(token) && self.queues[window.index()].requests.weight_of(token) == 0
+    }
+
+    fn take_from(&mut self, now: Monotonic, window: WindowId) -> Option<(Seat, TokenId, T)> {
+        let (token, (_, seat, item)) = if self.has_room(now, window) {
+            self.queues[window.index()].requests.pop()?
+        } else {
+            let token = self.queues[window.index()]
+                .requests
+                .tokens()
+                .find(|&it| self.is_crowded_out(it))?;
+            (token, self.queues[window.index()].requests.drain_while(token, |_| true).next()?)
+        };
+        self.requests_queued -= 1;
+        self.change(token, |it| it.queued -= seat.weight());
+        Some((seat, token, item))
     }
 
     #[inline(always)]
@@ -209,13 +228,10 @@ impl<T> Admission<T> {
     pub fn next(&mut self, now: Monotonic) -> Option<(Seat, TokenId, T)> {
         for _ in 0..self.waiting.len() {
             let window = self.waiting.pop_front()?;
-            let has_room = self.has_room(now, window);
-            let next = if has_room { self.queues[window.index()].requests.pop() } else { None };
+            let next = self.take_from(now, window);
             self.end_turn_of(window);
-            if let Some((token, (_, seat, item))) = next {
-                self.requests_queued -= 1;
-                self.change(token, |it| it.queued -= seat.weight());
-                return Some((seat, token, item));
+            if next.is_some() {
+                return next;
             }
         }
         None

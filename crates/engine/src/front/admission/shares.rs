@@ -77,8 +77,12 @@ impl Shares {
         2 * (self.of(token).held() + FEW) < self.heaviest.1.held().max(peak)
     }
 
-    /// Whether it is light, beside a token that has over three quarters of all that is under way.
-    pub fn is_crowded_out(&self, token: TokenId, under_way: usize) -> bool {
-        self.is_light(token) && 4 * self.heaviest.1.under_way > 3 * under_way
+    /// Whether it is light, and has less under way than the heaviest. So that many such tokens cannot swamp the lane,
+    /// the heaviest must have over half of all that is `under_way`, or that must be below `most`.
+    pub fn is_crowded_out(&self, token: TokenId, under_way: usize, most: usize) -> bool {
+        let heaviest = self.heaviest.1.under_way;
+        self.is_light(token)
+            && self.of(token).under_way < heaviest
+            && under_way < most.max(2 * heaviest)
     }
 }

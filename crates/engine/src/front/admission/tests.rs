@@ -386,7 +386,7 @@ fn known_bug_a_light_token_waits_behind_what_a_flood_has_under_way() {
 #[should_panic(expected = "is kept out")]
 fn known_bug_reads_that_wait_for_one_wallet_keep_out_their_groups_other_reads() {
     let (mut admission, mut now) =
-        (Admission::new(Profile::ONE_REGION, REQUESTS_MAX, 1, 32), Monotonic::ZERO);
+        (Admission::<()>::new(Profile::ONE_REGION, REQUESTS_MAX, 1, 32), Monotonic::ZERO);
     let read = admission.seat(WindowId::new(0, true), 1);
     for _ in 0..2_000 {
         now += MILLISECOND;
@@ -396,4 +396,40 @@ fn known_bug_reads_that_wait_for_one_wallet_keep_out_their_groups_other_reads() 
         (0..2).for_each(|_| admission.start(now, read, 0));
         admission.finish(now, read, 0);
     }
+}
+
+/// All leaders are slower than the target, so the lane's free room is all that there is. A flood of holds
+/// waits for each of 18, and the quiet token asks one of them for under a third of what the lane finishes.
+#[test]
+fn a_light_token_with_one_busy_leader_gets_its_share_of_the_whole_lane() {
+    let mut admission = Admission::new(Profile::ONE_REGION, REQUESTS_MAX, 18, 3);
+    let (mut under_way, mut refused) = (VecDeque::new(), 0);
+    for millis in 1..6_000 {
+        let now = Monotonic::ZERO + MILLISECOND * millis;
+        while let Some((_, seat, token)) =
+            under_way.pop_front_if(|it: &mut (Monotonic, _, _)| now - it.0 > MILLISECOND * 150)
+        {
+            admission.finish(now, seat, token);
+        }
+        let flood = (0..18).map(|group| (admission.seat(writes_of(group), 18), 0));
+        let quiet = std::iter::repeat_n((admission.seat(writes_of(0), 1), QUIET), 8);
+        let mut start = |admission: &mut Admission<_>, seat, token| {
+            admission.start(now, seat, token);
+            under_way.push_back((now, seat, token));
+        };
+        for (seat, token) in Vec::from_iter(flood.chain(quiet)) {
+            match admission.decide(now, seat.window, token, Span::ZERO, 0) {
+                AdmissionDecision::Start => start(&mut admission, seat, token),
+                AdmissionDecision::Queue => admission.queue(now, seat, token, token),
+                AdmissionDecision::Refuse(_) => refused += usize::from(token == QUIET),
+            }
+        }
+        while let Some((seat, token, _)) = admission.next(now) {
+            start(&mut admission, seat, token);
+        }
+        if millis % 10 == 0 {
+            admission.sweep(now, |_| false, |token, _| refused += usize::from(token == QUIET));
+        }
+    }
+    assert_eq!(refused, 0);
 }
