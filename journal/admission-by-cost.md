@@ -41,6 +41,8 @@ At 10,000 a second it missed nothing beside plain transfers of 2 to 1,000 legs, 
 - We took the resends after a power cut for the overload. They were a sign of it: the lanes were half idle, and their room was full of transfers that could not end.
 - We took a token's present share for enough. A flood that rests after each refusal holds little between its bursts, and a light token was then shed with a hint of seconds: one payment waited 6.9 s. A token's peak now counts for about a second.
 - We gave four legs a weight of two. That halved the room for a backlog of exchanges, and the p99 of `a_dealer_gets_over_a_backlog_at_six_times_the_rate` went from 32 to 54 ms.
+- We took turns in each leader's queue for fairness between tokens. But where all leaders are slower than the target, the lane's free room is dealt out among the queues. A token that sent a fifth of its payments to one merchant got half of an eighteenth, and missed 8,000 to 17,000 requests beside holds of 16 legs in four runs of six. It may now start as much as the heaviest token has under way.
+- We let a transfer that waits for a leader do nothing. But its resends had been what kept the search for that leader going, and one seed of a ring of cut links waited 1.3 s. It now looks for the leader itself.
 
 ## What is still poor
 - The light token's median is about 100 ms beside a flood, where it is 7 ms alone. The flood keeps 4,096 of weight under way in each lane, and leaders take work in the order of its arrival.
