@@ -27,7 +27,7 @@ The weight need only be right within a factor of two or so, since windows follow
 | JSON batches on 200 connections to each node | tasks in the order of their waking | 39,757 | 3,981 |
 | | **tokens share the thread by time** | 0 | 171 |
 
-At 10,000 a second it missed nothing beside plain transfers of 2 to 1,000 legs, holds of 2 to 1,000, metadata, captures, reads of 2 to 5,000 wallets, reads of the past, openings by number and by name, or unary calls on 2,000 connections.
+At 10,000 a second it missed nothing beside plain transfers of 2 to 1,000 legs, holds of 2 to 1,000, metadata, captures, reads of 2 to 5,000 wallets, reads of the past, openings by number and by name, statements, or unary calls on 2,000 connections. Those were single runs, on successive builds. Holds of 16 legs took one more change, which is among the wrong guesses, and then missed nothing in four runs of four.
 
 ## What we did not take
 - **Refusing a JSON batch before it is translated.** Its cost is known only afterwards, and a bound on the bytes under way has no good size. One that protects a node of one core halves the rate across regions, and beside a stopped group each batch keeps its place for 5 s. Sharing the thread by measured time needs no estimate, and covers every other call too. Its price is that a flood still uses the CPU that nobody else wants.

@@ -10,6 +10,6 @@
 
 The same runs showed the Rust client giving up a backlog of a second or two, when a region took its groups back. It now gives up nothing while the backlog is under an eighth of a second's work, or for a quarter of its deadline after a group has changed leaders.
 
-**Tests.** `groups_with_leaders_are_not_refused_for_those_that_wait_for_a_late_node` had 14,393 of 49,748 late and 100,960 resends, and now has none and 11,760. Also `the_load_is_carried_as_soon_as_its_groups_have_leaders_after_a_power_cut`, and in the client `a_small_excess_that_passes_is_not_given_up` and `the_excess_is_not_given_up_while_groups_change_leaders`. On real processes, 1,626 of 3,075 transfers between led groups were confirmed within a second before, and 3,115 of 3,115 after.
+**Tests.** `groups_with_leaders_are_not_refused_for_those_that_wait_for_a_late_node` had 14,393 of 49,748 late and 100,960 resends, and now has none and about 12,000. Also `the_load_is_carried_as_soon_as_its_groups_have_leaders_after_a_power_cut`, and in the client `a_small_excess_that_passes_is_not_given_up` and `the_excess_is_not_given_up_while_groups_change_leaders`. On real processes, 1,626 of 3,075 transfers between led groups were confirmed within a second before, and 3,115 of 3,115 after.
 
 **Cost.** A transfer that a full leader puts off comes back within 10, 20, 40 and then 100 ms or an eighth of its age, and not at once. If its front cannot reach a leader that its owner can, it waits for up to 1.2 s. An overload that begins with a change of leaders is refused about 2 s later.
