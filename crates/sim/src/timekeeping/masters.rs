@@ -34,19 +34,31 @@ pub struct Layout {
     pub mistake: Option<Mistake>,
 }
 
+/// A source runs fast or slow for a while.
+#[derive(Clone, Copy, Debug)]
+pub struct Smear {
+    pub from: Timestamp,
+    pub length: Span,
+    pub ppm: i64,
+}
+
 #[derive(Default)]
 pub struct Source {
     /// How far below and above its time its interval reaches.
     pub reach: (Span, Span),
     /// When it steps, and by how much.
     pub steps: Vec<(Timestamp, Span)>,
+    pub smears: Vec<Smear>,
     pub lost_until: Timestamp,
     next_poll: Timestamp,
 }
 
 impl Source {
     pub fn error(&self, now: Timestamp) -> Span {
-        self.steps.iter().filter(|it| it.0 <= now).fold(Span::ZERO, |sum, it| sum + it.1)
+        let stepped = self.steps.iter().filter(|it| it.0 <= now).map(|it| it.1);
+        let smeared =
+            self.smears.iter().map(|it| (now - it.from).clamp(Span::ZERO, it.length).ppm(it.ppm));
+        stepped.chain(smeared).fold(Span::ZERO, |sum, it| sum + it)
     }
 
     /// It replaces any step that was to come later.
@@ -110,6 +122,8 @@ pub struct Masters {
     pub members: Vec<usize>,
     /// Until when the first host's messages to the second are lost.
     pub cuts: BTreeMap<(usize, usize), Timestamp>,
+    /// What the path from the first region to the second adds to the layout's delay.
+    pub longer_paths: BTreeMap<(usize, usize), Span>,
     /// Since the first step: when a master heard its source, and how far that plus its offset was from the world's time.
     pub distances: Vec<(Timestamp, Span)>,
     has_stepped: bool,
@@ -139,6 +153,7 @@ impl Masters {
             members: (0..hosts.len()).filter(|it| it % each < layout.masters).collect(),
             hosts,
             cuts: BTreeMap::new(),
+            longer_paths: BTreeMap::new(),
             distances: Vec::new(),
             has_stepped: false,
             floor: Timestamp::ZERO,
@@ -158,6 +173,11 @@ impl Masters {
 
     pub fn of_region(&self, region: usize) -> Vec<usize> {
         self.members.iter().copied().filter(|&it| self.hosts[it].region == region).collect()
+    }
+
+    /// Those that have masters in the newest cluster file.
+    pub fn regions(&self) -> Vec<usize> {
+        (0..self.layout.regions).filter(|&it| !self.of_region(it).is_empty()).collect()
     }
 
     /// A perfect counter.
@@ -359,8 +379,9 @@ impl Masters {
     fn send(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
         if self.cuts.get(&(from, to)).is_none_or(|&until| until <= self.now) {
             let Layout { lan_delay, wan_delay, .. } = self.layout;
-            let is_far = self.hosts[from].region != self.hosts[to].region;
-            let delay = lan_delay + self.dice.up_to(lan_delay) + wan_delay * i64::from(is_far);
+            let path = (self.hosts[from].region, self.hosts[to].region);
+            let far = wan_delay + self.longer_paths.get(&path).copied().unwrap_or_default();
+            let delay = lan_delay + self.dice.up_to(lan_delay) + far * i64::from(path.0 != path.1);
             self.queue.push(self.now + delay, (to, Event::Datagram { from, bytes }));
         }
     }

@@ -3,13 +3,15 @@
 //! Any node may begin or end a request at any instant. So order is checked in its strongest form: no
 //! right clock's cover is ever wholly below an earlier one. Under honest sources each interval must also hold true time.
 //!
-//! `masters` has their hosts, which the ledger's world uses too, and `troubles` draws the faults.
+//! `masters` has their hosts, which the ledger's world uses too. `troubles` draws the faults, and `order` judges.
 
 #[cfg(test)]
 mod converging;
 pub mod masters;
 #[cfg(test)]
 mod one_time_line;
+mod order;
+mod regions;
 #[cfg(test)]
 mod series;
 #[cfg(test)]
@@ -30,6 +32,7 @@ use crate::dice::{Dice, micros, millis, secs};
 use crate::world::{Queue, START};
 use crate::{Check, Options, Verdict, Violation};
 use masters::{Layout, Masters};
+use order::{Marks, Told};
 use troubles::{Climate, Trouble};
 
 /// How often every clock is read.
@@ -38,6 +41,10 @@ const LOOK: Span = millis(20);
 const HIDDEN_FROM: u64 = 1_000_000_000;
 /// From this one on, the masters trust their disks instead.
 const TRUSTED_FROM: u64 = 2_000_000_000;
+/// From this one on, masters come in any number and share machines with nodes, regions come and go, and sources smear.
+const VARIED_FROM: u64 = 3_000_000_000;
+/// From this one on, the regions' sources also part unseen.
+const PARTED_FROM: u64 = 4_000_000_000;
 const POLL: Span = millis(100);
 const NODES_PER_REGION: usize = 3;
 /// By then a clock whose counter broke has no request or sample left from before.
@@ -53,6 +60,10 @@ struct Node {
     cut_until: Vec<Timestamp>,
     /// It is excused until its first agreement after this.
     broken_until: Option<Timestamp>,
+    /// Until when it is paused or down.
+    away_until: Timestamp,
+    /// Whether its region is retired, or yet to be added.
+    is_retired: bool,
 }
 
 enum Event {
@@ -72,8 +83,7 @@ struct Run {
     coverage: BTreeMap<&'static str, u64>,
     /// Whether intervals must hold the world's time.
     is_true: bool,
-    /// The highest lower end so far, and whose it was.
-    proved: (Timestamp, usize),
+    marks: Marks,
     /// The longest time for which some node has refused, and when all last served.
     longest_refusal: Span,
     all_served_at: Timestamp,
@@ -84,7 +94,9 @@ pub fn run_timekeeping(seed: u64, options: Options) -> Verdict {
     let draw = match seed {
         ..HIDDEN_FROM => Climate::draw,
         HIDDEN_FROM..TRUSTED_FROM => Climate::draw_hidden,
-        TRUSTED_FROM.. => Climate::draw_trusted,
+        TRUSTED_FROM..VARIED_FROM => Climate::draw_trusted,
+        VARIED_FROM..PARTED_FROM => Climate::draw_varied,
+        PARTED_FROM.. => Climate::draw_parted,
     };
     let (climate, layout) = draw(&mut dice, options);
     let mut run = Run::new(layout, dice, options);
@@ -103,7 +115,7 @@ impl Run {
             options,
             coverage: BTreeMap::new(),
             is_true: layout.source_width.is_some(),
-            proved: (Timestamp::ZERO, 0),
+            marks: Marks::default(),
             longest_refusal: Span::ZERO,
             all_served_at: START,
         };
@@ -121,6 +133,8 @@ impl Run {
                 masters,
                 cut_until,
                 broken_until: None,
+                away_until: Timestamp::ZERO,
+                is_retired: false,
             });
             run.queue.push(START, Event::Poll { node });
         }
@@ -135,6 +149,19 @@ impl Run {
         ClientOptions { has_far_regions: regions > 1, ..options }
     }
 
+    /// With a new clock, which asks the masters of the newest cluster file.
+    fn restart_node(&mut self, node: usize) {
+        let (region, counter) = (self.nodes[node].region, self.counter(node));
+        let mut client = Client::new(self.clock_options(region), counter);
+        client.planted = Planted(self.masters.layout.mistake);
+        (self.nodes[node].client, self.nodes[node].masters) =
+            (client, self.masters.of_region(region));
+    }
+
+    fn is_away(&self, node: usize) -> bool {
+        self.nodes[node].is_retired || self.now() < self.nodes[node].away_until
+    }
+
     fn now(&self) -> Timestamp {
         self.masters.now
     }
@@ -144,7 +171,7 @@ impl Run {
     }
 
     fn read(&self, node: usize) -> Option<Reading> {
-        self.nodes[node].client.read(self.counter(node)).ok()
+        self.nodes[node].client.read(self.counter(node)).ok().filter(|_| !self.is_away(node))
     }
 
     fn narrate(&self, what: fmt::Arguments) {
@@ -188,6 +215,8 @@ impl Run {
     fn handle(&mut self, event: Event) -> Result<(), Violation> {
         let now = self.now();
         match event {
+            Event::Poll { node } if self.is_away(node) => self.queue.push(now + POLL, event),
+            Event::Answer { node, .. } if self.is_away(node) => {}
             Event::Poll { node } => {
                 let counter = self.counter(node);
                 while let Some((place, bytes)) = self.nodes[node].client.poll_transmit(counter) {
@@ -241,7 +270,7 @@ impl Run {
         let right = (0..self.nodes.len()).filter(|&it| self.nodes[it].broken_until.is_none());
         let readings = Vec::from_iter(right.filter_map(|node| Some((node, self.read(node)?))));
         self.longest_refusal = self.longest_refusal.max(now - self.all_served_at);
-        if readings.len() == self.nodes.len() {
+        if readings.len() == self.nodes.iter().filter(|it| !it.is_retired).count() {
             self.all_served_at = now;
         }
         if self.options.trace > 1 && (now - START).as_nanos() % secs(1).as_nanos() < LOOK.as_nanos()
@@ -255,15 +284,13 @@ impl Run {
                 Vec::from_iter(readings.iter().map(cover))
             ));
         }
-        self.proved =
-            readings.iter().map(|it| (it.1.cover.earliest, it.0)).fold(self.proved, Ord::max);
-        let (proved, prover) = self.proved;
-        for (node, Reading { interval, cover, .. }) in readings {
-            let what = if cover.latest < proved {
-                format!(
-                    "node {node} is {} below what node {prover} said had passed",
-                    proved - cover.latest
-                )
+        let told =
+            |&(node, reading): &(usize, _)| Told::new(node, self.nodes[node].region, reading);
+        let told = Vec::from_iter(readings.iter().map(told));
+        told.iter().for_each(|&it| self.marks.raise(it));
+        for ((node, Reading { interval, .. }), told) in readings.into_iter().zip(told) {
+            let what = if let Some(breach) = self.marks.breach(told) {
+                breach
             } else if self.is_true && !interval.contains(now) {
                 format!("node {node} misses true time by about {}", interval.middle() - now)
             } else {

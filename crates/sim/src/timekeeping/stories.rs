@@ -1,5 +1,7 @@
 //! Seeds of the masters' world, and scripted runs of it.
 
+use std::collections::BTreeSet;
+
 use meridian_clock::master::Stage;
 use meridian_clock::planted::Mistake;
 
@@ -33,21 +35,39 @@ fn seeds_with_trusted_disks_keep_order() {
 }
 
 #[test]
+fn seeds_of_any_number_of_masters_and_changing_regions_keep_order_and_recover() {
+    let paths = assert_sound(VARIED_FROM..VARIED_FROM + 100);
+    for path in
+        ["added regions", "retired regions", "changes of masters", "smears", "whole machines"]
+    {
+        assert!(paths.contains(&*format!("time: {path}")), "no seed came to {path}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "said had passed for a transfer")]
+fn known_bug_seeds_whose_regions_part_unseen_misorder_transfers() {
+    assert_sound(PARTED_FROM..PARTED_FROM + 20);
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     assert_sound([
         13_177, 21_073, 21_699, 23_462, 23_834, 29_467, 37_170, 37_887, 38_929, 39_084, 40_260,
     ]);
 }
 
-fn assert_sound(seeds: impl IntoIterator<Item = u64>) {
+/// Returns the paths that they came to.
+fn assert_sound(seeds: impl IntoIterator<Item = u64>) -> BTreeSet<&'static str> {
     let trace = std::env::var("TRACE").map_or(0, |it| it.parse().unwrap());
-    let seeds = seeds.into_iter();
-    let verdicts =
-        seeds.map(|seed| (seed, run_timekeeping(seed, Options { without: None, trace })));
-    let failures =
-        verdicts.filter_map(|(seed, it)| Some(format!("seed {seed}: {}", it.violation?.what)));
-    let failures = Vec::from_iter(failures);
+    let (mut failures, mut paths) = (vec![], BTreeSet::new());
+    for seed in seeds {
+        let verdict = run_timekeeping(seed, Options { without: None, trace });
+        failures.extend(verdict.violation.map(|it| format!("seed {seed}: {}", it.what)));
+        paths.extend(verdict.coverage.into_keys());
+    }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+    paths
 }
 
 #[test]
@@ -383,8 +403,8 @@ fn masters_with_empty_disks_begin_above_their_floor() -> Ending {
         let mut run = begin(1, has_sources, None)?;
         (0..5).for_each(|it| run.masters.stop(it));
         run.run_for(secs(11))?;
-        run.proved.0 = run.now() + secs(ahead);
-        run.masters.raise_floor(run.proved.0);
+        run.marks.transfer.0 = run.now() + secs(ahead);
+        run.masters.raise_floor(run.marks.transfer.0);
         run.masters.hosts.iter_mut().for_each(|it| it.files = Default::default());
         (0..5).for_each(|it| run.masters.start(it));
         run.recover_within(secs(if ahead == 4 { 5 } else { 1 }))?;

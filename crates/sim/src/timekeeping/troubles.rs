@@ -4,8 +4,8 @@ use meridian_clock::master::Stage;
 use meridian_clock::{Fault, Lie, Quorums};
 use meridian_time::{Span, Timestamp};
 
-use super::masters::{Files, Layout};
-use super::{Event, Run};
+use super::masters::{Files, Layout, Smear};
+use super::{Event, NODES_PER_REGION, Run};
 use crate::dice::{Dice, micros, millis, secs};
 use crate::{Options, Violation};
 
@@ -25,6 +25,10 @@ enum Sources {
     Hidden {
         watcher: usize,
     },
+    /// All run fast or slow alike, and begin up to 5 s apart.
+    Smearing,
+    /// Each region's smear and step as they like.
+    Parting,
     /// Any of them step by anything at any time.
     Wild,
     None,
@@ -39,6 +43,10 @@ pub struct Climate {
     has_bad_disk: bool,
     has_outages: bool,
     has_cuts: bool,
+    /// Each region's first masters run on the machines of its nodes.
+    shares_machines: bool,
+    /// Regions are unequally far apart, and are added and retired.
+    has_changing_regions: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -60,7 +68,7 @@ impl Climate {
             regions: match sources {
                 Late => dice.pick(&[2, 3]),
                 Wild | None => 1,
-                Honest | Stepping | Hidden { .. } => dice.pick(&[1, 1, 2, 3]),
+                _ => dice.pick(&[1, 1, 2, 3]),
             },
             masters,
             spares: usize::from(!has_liars && dice.percent(30)),
@@ -74,7 +82,51 @@ impl Climate {
         };
         let has_bad_disk = !has_liars && dice.percent(50);
         let [has_outages, has_cuts] = [(); 2].map(|()| dice.percent(65));
-        (Self { sources, has_liars, has_bad_disk, has_outages, has_cuts }, layout)
+        let climate = Self {
+            sources,
+            has_liars,
+            has_bad_disk,
+            has_outages,
+            has_cuts,
+            shares_machines: false,
+            has_changing_regions: false,
+        };
+        (climate, layout)
+    }
+
+    pub fn draw_varied(dice: &mut Dice, options: Options) -> (Self, Layout) {
+        use Sources::*;
+        let (climate, layout) = Self::draw(dice, options);
+        let sources = dice.pick(&[Honest, Stepping, Stepping, Smearing, Smearing, Wild, None]);
+        let (liars, is_alone) = (layout.liars, matches!(sources, Wild | None));
+        let masters = 2 * liars + 1 + dice.below(liars + 3);
+        let has_liars = dice.percent(50) && (masters > 3 * liars || !is_alone);
+        let layout = Layout {
+            regions: if is_alone { 1 } else { dice.pick(&[1, 2, 3]) },
+            masters,
+            spares: usize::from(dice.percent(40)),
+            source_width: (sources != None).then(|| dice.scaled(micros(10), millis(16))),
+            ..layout
+        };
+        let climate = Self {
+            sources,
+            has_liars,
+            has_bad_disk: !has_liars && dice.percent(50),
+            shares_machines: dice.percent(70),
+            has_changing_regions: layout.regions > 1 && dice.percent(70),
+            ..climate
+        };
+        (climate, layout)
+    }
+
+    pub fn draw_parted(dice: &mut Dice, options: Options) -> (Self, Layout) {
+        let (climate, layout) = Self::draw_varied(dice, options);
+        let (regions, width) = (dice.pick(&[2, 3, 3]), dice.scaled(micros(10), millis(16)));
+        let has_changing_regions = dice.percent(50);
+        (
+            Self { sources: Sources::Parting, has_changing_regions, ..climate },
+            Layout { regions, source_width: Some(width), ..layout },
+        )
     }
 
     /// A disk is then lost but never put back, and a liar misstates the time but not its ceiling.
@@ -101,7 +153,12 @@ impl Climate {
 impl Run {
     pub(super) fn weather(&mut self, climate: Climate) -> Result<(), Violation> {
         self.is_true = climate.sources == Sources::Honest;
+        self.marks.sources_part_unseen = climate.sources == Sources::Parting;
         self.vary_hosts(climate);
+        if climate.has_changing_regions {
+            self.spread_regions();
+            self.leave_regions_out();
+        }
         self.run_for(secs(1))?;
         self.recover_within(secs(1))?;
         let (ends, mut steps_from, mut changes_from) = (self.now() + STORM, self.now(), self.now());
@@ -114,15 +171,18 @@ impl Run {
             {
                 changes_from = self.change_masters();
             }
+            if climate.has_changing_regions && self.now() >= changes_from && self.dice.percent(30) {
+                changes_from = self.change_regions();
+            }
             self.trouble_counters();
             if climate.has_liars {
-                self.lie();
+                self.lie(climate);
             }
             if climate.has_outages && climate.sources != Sources::Late {
                 self.take_down(climate, until);
             }
             if climate.has_cuts && self.dice.percent(40) {
-                self.cut(until);
+                self.cut(climate, until);
             }
             let pause = self.dice.scaled(millis(300), secs(20));
             self.run_for(pause.min(ends - self.now()))?;
@@ -140,7 +200,7 @@ impl Run {
         self.run_for(secs(30))
     }
 
-    fn note(&mut self, path: &'static str, what: impl std::fmt::Debug) {
+    pub(super) fn note(&mut self, path: &'static str, what: impl std::fmt::Debug) {
         *self.coverage.entry(path).or_default() += 1;
         self.narrate(format_args!("{path}: {what:?}"));
     }
@@ -165,9 +225,23 @@ impl Run {
         }
     }
 
+    fn some_region(&mut self) -> usize {
+        let regions = self.masters.regions();
+        regions[self.dice.below(regions.len())]
+    }
+
+    /// The node that shares that host's machine.
+    fn node_on(&self, climate: Climate, host: usize) -> Option<usize> {
+        let region = self.masters.hosts[host].region;
+        let (place, first) = (host - self.masters.host(region, 0), region * NODES_PER_REGION);
+        let is_shared = climate.shares_machines && place < NODES_PER_REGION;
+        Some(first + place).filter(|&it| is_shared && !self.nodes[it].is_retired)
+    }
+
     /// One host, a region's, a quorum's worth of those, or all.
     fn some_hosts(&mut self) -> Vec<usize> {
-        let region = self.masters.of_region(self.dice.below(self.masters.layout.regions));
+        let region = self.some_region();
+        let region = self.masters.of_region(region);
         let count = self.dice.below(region.len()) + 1;
         match self.dice.below(4) {
             0 => self.dice.some(&region, 1),
@@ -182,6 +256,12 @@ impl Run {
         let (least, stairs) = match sources {
             Sources::Honest | Sources::None => return Ok(Timestamp::MAX),
             Sources::Hidden { watcher } => return self.step_behind(watcher).map(|()| self.now()),
+            Sources::Smearing => return Ok(self.smear(None)),
+            Sources::Parting if self.dice.percent(60) => {
+                let region = self.some_region();
+                self.smear(Some(region));
+                return Ok(self.now());
+            }
             Sources::Late => (millis(2), 1),
             _ => (micros(10), self.dice.pick(&[1, 1, 1, 20])),
         };
@@ -190,7 +270,14 @@ impl Run {
         let size = self.dice.scaled(least, most);
         let by = self.dice.either_way(size);
         let all = Vec::from_iter(0..self.masters.hosts.len());
-        let hosts = if sources == Sources::Wild { self.some_hosts() } else { all };
+        let hosts = match sources {
+            Sources::Wild => self.some_hosts(),
+            Sources::Parting => {
+                let region = self.some_region();
+                all.into_iter().filter(|&it| self.masters.hosts[it].region == region).collect()
+            }
+            _ => all,
+        };
         let apart = if sources == Sources::Late { secs(60) } else { APART_MAX };
         let lates = [(); 3].map(|()| {
             let anywhere = self.dice.up_to(apart);
@@ -207,6 +294,19 @@ impl Run {
             }
         }
         Ok(if sources == Sources::Late { now + apart } else { now })
+    }
+
+    /// The sources of that region, or all. A leap second is smeared at 12 ppm, and a time daemon slews at up to 500. Returns when it ends.
+    fn smear(&mut self, region: Option<usize>) -> Timestamp {
+        let ppm = self.dice.pick(&[12, 100, 500]) * self.dice.pick(&[-1, 1]);
+        let (now, length) = (self.now(), self.dice.scaled(secs(5), secs(80)));
+        let lates = [(); 3].map(|()| self.dice.pick(&[Span::ZERO, APART_MAX]));
+        self.note("time: smears", (region, ppm, length.to_string(), lates));
+        for host in self.masters.hosts.iter_mut().filter(|it| region.is_none_or(|r| r == it.region))
+        {
+            host.source.smears.push(Smear { from: now + lates[host.region], length, ppm });
+        }
+        now + length + APART_MAX
     }
 
     /// The watcher's masters see the step before anything else happens to them. Each region takes its steps in turn.
@@ -243,7 +343,7 @@ impl Run {
         }
     }
 
-    fn lie(&mut self) {
+    fn lie(&mut self, climate: Climate) {
         let Layout { regions, liars, trusts_disks, .. } = self.masters.layout;
         let (size, kind) = (self.dice.scaled(micros(5), secs(10)), self.dice.below(8));
         let by = self.dice.either_way(size);
@@ -259,6 +359,19 @@ impl Run {
                 3 => self.masters.hosts[host].oscillator.jump(by),
                 4 => self.masters.hosts[host].oscillator.stall(raw, size),
                 _ => {}
+            }
+            if let Some(node) = self.node_on(climate, host).filter(|_| matches!(kind, 3 | 4)) {
+                self.note("time: whole machines", host);
+                let (now, it) = (self.now(), &mut self.nodes[node]);
+                if kind == 3 {
+                    it.oscillator.jump(by);
+                } else {
+                    it.oscillator.stall(raw, size);
+                    it.away_until = it.away_until.max(now + size);
+                    let paused = &mut self.masters.hosts[host].paused_until;
+                    *paused = (now + size).max(*paused);
+                }
+                it.broken_until = it.broken_until.max(Some(now.max(it.away_until)));
             }
         }
     }
@@ -306,14 +419,25 @@ impl Run {
             if kind <= 2 {
                 self.queue.push(back, Event::Trouble(Trouble::Start { host }));
             }
+            if let Some(node) = self.node_on(climate, host).filter(|_| kind <= 3) {
+                self.note("time: whole machines", host);
+                self.nodes[node].away_until = self.nodes[node].away_until.max(back);
+                if kind <= 2 {
+                    self.restart_node(node);
+                }
+            }
         }
     }
 
-    fn cut(&mut self, until: Timestamp) {
+    fn cut(&mut self, climate: Climate, until: Timestamp) {
         let (hosts, kind) = (self.masters.hosts.len(), self.dice.below(4));
         let (region, liars) =
             (self.dice.below(self.masters.layout.regions), self.masters.layout.liars);
-        let sides = Vec::from_iter((0..hosts + self.nodes.len()).map(|_| self.dice.percent(50)));
+        let mut sides =
+            Vec::from_iter((0..hosts + self.nodes.len()).map(|_| self.dice.percent(50)));
+        for host in 0..hosts {
+            self.node_on(climate, host).inspect(|node| sides[hosts + node] = sides[host]);
+        }
         self.note("time: cuts", (kind, region, (until - self.now()).to_string()));
         for (a, b) in (0..sides.len()).flat_map(|a| (0..hosts).map(move |b| (a, b))) {
             let region_of = |it: usize| self.masters.hosts.get(it).map(|it| it.region);
@@ -334,8 +458,8 @@ impl Run {
 
     /// Adds a region's spare master, or removes any. Each process gets the file within 3 s.
     fn change_masters(&mut self) -> Timestamp {
-        let Layout { regions, masters, liars, .. } = self.masters.layout;
-        let region = self.dice.below(regions);
+        let Layout { masters, liars, .. } = self.masters.layout;
+        let region = self.some_region();
         let members = self.masters.of_region(region);
         let serves =
             |&&it: &&usize| self.masters.status(it).is_some_and(|it| it.stage == Stage::Serving);
@@ -364,6 +488,7 @@ impl Run {
             Trouble::Start { host } if self.masters.hosts[host].logic.is_some() => {}
             Trouble::Start { host } => self.masters.start(host),
             Trouble::Reload { host } => self.masters.reload(host),
+            Trouble::ReloadNode { node } if self.nodes[node].is_retired => {}
             Trouble::ReloadNode { node } => {
                 let (region, counter) = (self.nodes[node].region, self.counter(node));
                 let options = self.clock_options(region);
