@@ -2,7 +2,8 @@
  * Masters that all go back at once, beside machines that are away: see ordering/src/setback.rs.
  * What must hold: no two machines tell a time that is below an earlier one.
  *
- * Any two machines whose clocks serve may tell the masters' time, which they then have proved past. Two may sleep, and
+ * A front and its witness may tell the masters' time, which they then have proved past. Only the front is bound by the
+ * floor of its setback, so one machine with a setback waits for nothing but its witness's answer. Two may sleep, and
  * the rest are in touch. The masters go back once, by any amount. Counters are right, and a machine sees its setback
  * when it next reads its clock. It may then hear any machine that is awake.
  *
@@ -14,7 +15,8 @@
 #define END 4
 #define raise(a, b) a = ((a) > (b) -> (a) : (b))
 #define time (now - lie)
-#define serves(m) (!sleeps[m] && has_read[m] == (lie > 0) && time >= proved[m] && time >= floor[m])
+#define witnesses(m) (!sleeps[m] && has_read[m] == (lie > 0) && time >= proved[m])
+#define serves(m) (witnesses(m) && time >= floor[m])
 
 byte now = 1, lie, said, count;
 byte proved[N], floor[N], heard[N];
@@ -37,7 +39,11 @@ active proctype world() {
             floor[a] = now;
 #endif
             heard[a] = 1 << a
-        :: a != b && serves(a) && serves(b) ->
+#ifdef UNBOUND_FRONT
+        :: a != b && witnesses(a) && witnesses(b) ->
+#else
+        :: a != b && serves(a) && witnesses(b) ->
+#endif
             assert(time >= said);
             said = time;
             for (m : 0 .. N - 1) { if :: !has_slept[m] || m == a || m == b -> proved[m] = time :: else fi }

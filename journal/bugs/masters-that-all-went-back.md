@@ -15,10 +15,21 @@
 | An agreeing clock, or all machines but one | Right beside any number of sleepers. But after the masters restart the time below where it would have been, two dead nodes would stop all others. |
 | **An agreeing clock, or a majority** | Chosen, since a guard beyond the assumptions should stop no majority within them. |
 
-**The cost.** After its counter has jumped ahead, a node needs one frame from another machine. It asks at its next tick, within 50 ms. A minority whose counters all jump ahead while it is cut off waits until it hears another machine.
+**The first fix weakened a promise.** The floor also made the clock refuse, and kept it from being a witness. So after a jump ahead a node needed a frame from another machine, where one poll was promised.
+Now the floor binds only the stamp that the node takes as a front. Its witness's answer is the frame that ends it. As a witness it answers at once, since a front with a setback of its own takes no stamp from that. One jump then costs nothing more.
+
+**Two jumps cannot be told from the lie.** Six machines, of which X and Y are cut off from the rest. Both last read their clocks at time 0.
+
+| | X's and Y's counters when they wake | the masters then say | the others have confirmed |
+|---|---|---|---|
+| Both sleep for 3 s, and their counters jump by 7 s. | 10 s | 3 s, truly | up to 3 s |
+| Both sleep for 10 s, and all masters lie by −7 s. | 10 s | 3 s | up to 10 s |
+
+Every reading and message of X and Y is the same in both runs, since liars can say whatever honest masters would. The system clock follows the counter, so it is no evidence. In the first run they should stamp 3 s at once, and in the second that misorders.
+Order comes first, so they wait for a third machine, or for the time by their counters. That is an open bug: `known_bug_two_counters_that_jump_ahead_in_a_cut_off_minority_stop_it`.
 
 **What is left,** all beyond the assumptions: a node that restarts during the lie has no counter to go by, most machines may sleep, and masters may slide back more slowly than counters drift.
 
 **Payments resume when the lie ends.** Nobody had checked that. They do within 15 s, with no change.
 
-**The tests.** `masters_that_all_lie_alike_let_no_sleepers_stamp_too_low` and `counters_that_jump_ahead_together…` in `sim/tests/clocks/step_back.rs`, and `time_resumes_once_all_masters_stop_lying`.
+**The tests.** `masters_that_all_lie_alike_let_no_sleepers_stamp_too_low`, `counters_that_jump_ahead_together…`, `a_clock_that_has_jumped_ahead…` and `a_witness_whose_counter_has_jumped…` in `sim/tests/clocks/step_back.rs`, and `time_resumes_once_all_masters_stop_lying`.

@@ -379,7 +379,7 @@ impl<D: Disk> Engine<D> {
             }
             // This turn's reading was taken after the question arrived.
             Message::Witness { round, asker } => {
-                let reading = lane.order.second_reading(&lane.turn);
+                let reading = lane.order.witness_reading(&lane.turn);
                 lane.peers.send(from, Message::Witnessed { round, asker, reading });
             }
             Message::WhichEpoch => {

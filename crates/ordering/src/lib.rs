@@ -100,8 +100,9 @@ impl TimeOrder {
     /// What this turn's frames say of the time.
     pub fn time_to_tell(&self, turn: &Turn) -> Time {
         Time {
-            earliest: self.second_reading(turn).map_or(Timestamp::ZERO, |own| own.earliest),
+            earliest: self.witness_reading(turn).map_or(Timestamp::ZERO, |own| own.earliest),
             proved: self.proved.time(),
+            is_set_back: self.proved.setback.is_some(),
         }
     }
 
@@ -113,7 +114,7 @@ impl TimeOrder {
     /// Takes what a frame says of the time. Its reading counts if it is another machine's.
     #[inline]
     pub fn hear_time(&mut self, turn: &Turn, peers: &Peers, from: Endpoint, header: &Header) {
-        let Time { earliest, proved } = header.time;
+        let Time { earliest, proved, .. } = header.time;
         self.proved.raise(proved);
         if self.proved.setback.is_some() {
             self.hear_in_setback(turn, peers, from.node, header);
@@ -161,7 +162,7 @@ impl TimeOrder {
         latest < self.proved.floor() && self.keeps_floor(turn)
     }
 
-    /// Our reading, if it may be another machine's second clock.
+    /// Our reading, if we may take a stamp from it.
     #[inline]
     pub fn second_reading(&self, turn: &Turn) -> Option<Interval> {
         self.clock.ok().filter(|own| !self.is_below_floor(turn, own.latest))

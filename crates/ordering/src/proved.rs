@@ -48,12 +48,16 @@ impl Proved {
         self.corrections
     }
 
-    /// No stamp is taken or witnessed while the clock is below this.
+    /// No stamp is taken while the clock is below this.
     #[inline]
     pub fn floor(&self) -> Timestamp {
-        self.time
-            .max(self.resumes_at)
-            .max(self.setback.as_ref().map_or(Timestamp::ZERO, |it| it.floor))
+        self.proved_floor().max(self.setback.as_ref().map_or(Timestamp::ZERO, |it| it.floor))
+    }
+
+    /// A clock that is below this is surely wrong.
+    #[inline]
+    pub(super) fn proved_floor(&self) -> Timestamp {
+        self.time.max(self.resumes_at)
     }
 
     /// This turn's, also if it is below the floor.
@@ -87,10 +91,10 @@ impl Proved {
         (self.own, self.last) = (own, own.map(|own| (own, counter)).or(self.last));
     }
 
-    /// Turns a reading into a refusal if the clock has stayed below the floor. Until then it may just
+    /// Turns a reading into a refusal if the clock has stayed below the proof. Until then it may just
     /// be the one wrong clock, which the masters will soon correct.
     pub fn judge(&mut self, own: Interval, now: Monotonic) -> Result<Interval, ClockRefusal> {
-        if own.latest >= self.floor() {
+        if own.latest >= self.proved_floor() {
             self.patience_ends = now + timing::CLOCK_GRACE;
         }
         if now < self.patience_ends {
@@ -99,7 +103,7 @@ impl Proved {
         if own.latest < self.time {
             self.resumes_at = self.time + timing::UNPROVED_MAX;
         }
-        Err(ClockRefusal::Behind { by: self.floor() - own.latest })
+        Err(ClockRefusal::Behind { by: self.proved_floor() - own.latest })
     }
 
     /// Another machine read `earliest` after our frame `heard` had left.

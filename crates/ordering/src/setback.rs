@@ -1,12 +1,16 @@
 //! A clock that has fallen back against its counter. Either the counter jumped ahead, or all the masters are behind.
 //!
 //! In the second case other machines may have told any time up to the counter's, and two that were away would bear each
-//! other out below that. So that time is a floor, until the clock passes it or one of these comes in a fresh frame:
+//! other out below that. So the lane takes no stamp below that time. Its clock still serves, and is a witness for
+//! other machines. The floor ends when the clock passes it, or when one of these comes in a fresh frame:
 //!
-//! - A reading that agrees with ours. A machine that has had the same setback tells none.
+//! - A reading that agrees with ours. That of a machine with a setback of its own does not count.
 //! - The proved times of a majority of the machines, which are then the floor.
 //!
-//! Known gap: a process that has restarted has no earlier reading, and bears out any other. `models/setback.pml` has the rule.
+//! A witness's answer is such a frame, so a single machine whose counter has jumped waits for nothing more.
+//!
+//! Known gaps: a minority whose counters have all jumped ahead waits to hear another machine. A process that has
+//! restarted has no earlier reading, and bears out any other. `models/setback.pml` has the rule.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +18,7 @@ use meridian_links::Peers;
 use meridian_model::{Endpoint, NodeId};
 use meridian_protocol::Turn;
 use meridian_protocol::wire::{Header, Message, Sequence};
-use meridian_time::Timestamp;
+use meridian_time::{Interval, Timestamp};
 
 use super::TimeOrder;
 
@@ -45,6 +49,13 @@ impl Setback {
 }
 
 impl TimeOrder {
+    /// Our reading for other machines. One that has had a setback too takes no stamp from it.
+    #[inline]
+    pub fn witness_reading(&self, turn: &Turn) -> Option<Interval> {
+        let is_low = |own: &Interval| own.latest < self.proved.proved_floor();
+        self.clock.ok().filter(|own| !is_low(own) || !self.keeps_floor(turn))
+    }
+
     #[cold]
     pub(super) fn hear_in_setback(
         &mut self,
@@ -56,8 +67,9 @@ impl TimeOrder {
         let (earliest, own) = (header.time.earliest, self.proved.reading());
         let Some(machine) = turn.other_machine(from) else { return };
         self.proved.setback.take_if(|it| {
-            let agrees =
-                earliest != Timestamp::ZERO && own.is_some_and(|own| earliest <= own.latest);
+            let agrees = !header.time.is_set_back
+                && earliest != Timestamp::ZERO
+                && own.is_some_and(|own| earliest <= own.latest);
             header.heard >= it.since
                 && peers.links.has_sent(header.heard)
                 && (agrees || it.heard.insert(machine) && it.has_heard_a_majority(turn))

@@ -73,6 +73,8 @@ pub struct Time {
     pub earliest: Timestamp,
     /// The sender knows that two machines have proved this past.
     pub proved: Timestamp,
+    /// The sender's clock has fallen back against its counter, so it bears out no other that has.
+    pub is_set_back: bool,
 }
 
 /// For timing the round trip: see `RoundTrips`. Each is in wrapping milliseconds of one lane's time.

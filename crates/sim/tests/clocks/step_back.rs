@@ -204,6 +204,60 @@ fn counters_that_jump_ahead_together_do_not_wait_for_that_time() -> Result<(), V
     Ok(())
 }
 
+/// The nodes sleep for a moment, in which their counters jump ahead. It returns as they wake.
+fn jump_ahead(bank: &mut Bank, nodes: &[NodeId], by: Span) -> Result<(), Violation> {
+    bank.step_all_back(Span::ZERO);
+    nodes.iter().for_each(|&node| bank.world.inject(Fault::Pause { node, length: ms(100) }));
+    bank.world.run_for(ms(50))?;
+    nodes.iter().for_each(|&node| bank.world.inject(Fault::Jump { node, by }));
+    bank.world.run_for(ms(50))
+}
+
+const HOUR: Span = Span::from_secs(3_600);
+
+#[test]
+fn a_clock_that_has_jumped_ahead_serves_again_without_a_frame() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), None)?;
+    bank.part(&[0], &[1, 2], ms(60_000));
+    jump_ahead(&mut bank, &[0], HOUR)?;
+    bank.world.run_for(ms(2_000))?;
+    let reply = bank.ask(0, Request::Now)?;
+    assert_eq!(reply, Reply::Failed(Refusal::NoWitness.into()), "it lacks only a witness");
+    Ok(())
+}
+
+/// Node 1 is the only witness, and more than a poll away. So it has the time again when the question comes.
+#[test]
+fn a_witness_whose_counter_has_jumped_ahead_answers_the_first_question() -> Result<(), Violation> {
+    let wait_after_a_jump = |by| {
+        let shape = Shape { regions: 3, groups: 3, wan_delay: ms(140), ..Shape::default() };
+        let mut bank = Bank::open(shape, None)?;
+        bank.kill([2]);
+        bank.world.run_for(ms(5_000))?;
+        bank.insist(0, &Request::Now)?;
+        jump_ahead(&mut bank, &[1], by)?;
+        let asked = bank.world.now();
+        bank.insist(0, &Request::Now)?;
+        Ok(bank.world.now() - asked)
+    };
+    let [usual, wait] = [wait_after_a_jump(Span::ZERO)?, wait_after_a_jump(HOUR)?];
+    assert!(wait < usual + ms(50), "{wait} after a jump, and else {usual}");
+    Ok(())
+}
+
+/// They see just what the sleepers see in `masters_that_all_lie_alike_let_no_sleepers_stamp_too_low`.
+#[test]
+#[should_panic(expected = "they wait for another machine")]
+fn known_bug_two_counters_that_jump_ahead_in_a_cut_off_minority_stop_it() {
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, None).unwrap();
+    bank.part(&[0, 1, 2, 3], &[4, 5], ms(120_000));
+    bank.world.run_for(ms(3_000)).unwrap();
+    bank.insist(4, &Request::Now).unwrap();
+    jump_ahead(&mut bank, &[4, 5], HOUR).unwrap();
+    let told = bank.try_for(ms(5_000), 4, &Request::Now).unwrap();
+    assert!(told.is_some(), "they wait for another machine");
+}
+
 /// Node 0 has no good time and a fast counter. Node 1 pauses briefly, and node 2 has no fault at all.
 #[test]
 fn one_wrong_counter_does_not_prolong_a_short_pause_of_another_node() -> Result<(), Violation> {
