@@ -145,13 +145,19 @@ fn settling_narrows_the_covers_beside_a_dead_master() -> Ending {
     Ok(())
 }
 
-/// To the master that rebooted, master 0 may be the honest one, and master 2 a liar that hides a step.
+/// One master reboots, or two in turn, or all but the one with that source at once.
 #[test]
-#[should_panic(expected = "the covers stay")]
-fn known_bug_a_reboot_spreads_the_doubts_of_one_flapping_source() {
-    let mut run = begin_with(3, 3, true, None).unwrap();
-    run.flap_sources(0..1).unwrap();
-    run.reboot([1]);
-    run.run_for(secs(60)).unwrap();
-    assert!(run.widest_cover() < millis(15), "the covers stay {} wide", run.widest_cover());
+fn a_reboot_does_not_spread_the_doubts_of_one_flapping_source() -> Ending {
+    let turns: [&[&[usize]]; 4] = [&[&[1]], &[&[1], &[2]], &[&[1, 2]], &[&[0], &[1]]];
+    for (masters, turns) in [3, 4].into_iter().flat_map(|it| turns.map(|turns| (it, turns))) {
+        let mut run = begin_with(masters, 3, true, None)?;
+        run.flap_sources(0..1)?;
+        for &hosts in turns {
+            run.reboot(hosts.iter().copied());
+            run.run_for(secs(60))?;
+        }
+        let cover = run.widest_cover();
+        assert!(cover < millis(15), "the covers stay {cover} wide after {turns:?} of {masters}");
+    }
+    Ok(())
 }
