@@ -14,7 +14,7 @@ use meridian_engine::{Config, Engine, Limits, Stored};
 use meridian_model::memory::Budget;
 use meridian_model::{Endpoint, GroupId, Topology, limits};
 use meridian_store::{Book, Disk, Store};
-use meridian_timekeeper::{NodeTime, generation};
+use meridian_timekeeper::{Detours, NodeTime, generation};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::crew::Crew;
@@ -131,8 +131,10 @@ pub fn run(
         Credentials::new(&cluster.id, id, peer_tls),
         (reload::peers(&cluster, id, options.direct_peers), cluster.roster()),
         period,
-        Inbound { lanes: lanes.clone(), store: store.clone() },
+        Inbound { lanes: lanes.clone(), store: store.clone(), time: time.detours().clone() },
     )?;
+    let carrier = transport.clone();
+    time.detours().carry_by(move |node, frame| carrier.send_time(node, frame));
     tracing::info!(name, api = %entry.api, http = %entry.http, replicas = stored.len(), "started");
     let cluster = ArcSwap::from_pointee(cluster);
     let (newest_file, unused) =
@@ -275,11 +277,15 @@ fn raise_file_limit() -> usize {
 struct Inbound {
     lanes: Arc<Lanes>,
     store: Store,
+    time: Arc<Detours>,
 }
 
 impl Receiver for Inbound {
     fn frame(&self, from: Endpoint, lane: u16, frame: Bytes, is_under_newer_file: bool) -> bool {
-        self.lanes.frame(from, lane, &frame, is_under_newer_file)
+        match lane {
+            crate::peers::TIME => self.time.deliver(from.node, &frame),
+            _ => self.lanes.frame(from, lane, &frame, is_under_newer_file),
+        }
     }
 
     fn export(&self, group: GroupId, stream: &mut dyn Duplex) -> io::Result<()> {

@@ -8,6 +8,7 @@ mod clock;
 pub mod clockbound;
 pub mod cluster;
 mod control;
+mod detour;
 mod epoch_file;
 mod fault_token;
 pub mod fence;
@@ -23,6 +24,7 @@ pub mod shared_memory;
 
 pub use clock::{Clock, ClockOptions, Reading, Reminding, Skip, TimeSource};
 pub use control::{FaultPort, FaultTarget, send_fault};
+pub use detour::Detours;
 pub use keys::ServerKeys;
 pub use master::{MasterFiles, MasterOptions, MasterServer, Upstream};
 pub use meridian_clock::client::{Diagnostics, Doubt, SourceDiagnostics};

@@ -10,7 +10,7 @@ use meridian_cluster::ClusterFile;
 use crate::cluster::{
     RunningMaster, check_keeps_the_time, clock_options, fault_port, master_options,
 };
-use crate::{Clock, FaultPort, FaultTarget, MasterFiles};
+use crate::{Clock, Detours, FaultPort, FaultTarget, MasterFiles};
 
 /// It all stops when this is dropped.
 pub struct NodeTime {
@@ -19,6 +19,7 @@ pub struct NodeTime {
     folder: PathBuf,
     insecure: bool,
     machine: Machine,
+    detours: Arc<Detours>,
     _fault_port: Option<FaultPort>,
 }
 
@@ -35,16 +36,28 @@ impl NodeTime {
         let (_, node) = cluster.node(name)?;
         cluster.check_time_is_migrated(name)?;
         let clock = Clock::start(clock_options(cluster, node.region, Some(name))?)?;
+        let detours = Arc::<Detours>::default();
+        clock.use_detours(detours.clone());
         let machine = Machine { clock, master: Arc::default() };
         let _fault_port =
             fault_port(cluster, name, Some(&node.control), node.bind, insecure, machine.clone())?;
-        let time =
-            Self { name: name.into(), folder: folder.into(), insecure, machine, _fault_port };
+        let time = Self {
+            name: name.into(),
+            folder: folder.into(),
+            insecure,
+            machine,
+            detours,
+            _fault_port,
+        };
         time.place_master(cluster).map(|()| time)
     }
 
     pub fn clock(&self) -> &Clock {
         &self.machine.clock
+    }
+
+    pub fn detours(&self) -> &Arc<Detours> {
+        &self.detours
     }
 
     /// Goes on from one cluster file to the next. It blocks while names are looked up.
@@ -71,6 +84,7 @@ impl NodeTime {
     }
 
     fn place_master(&self, cluster: &ClusterFile) -> Result<()> {
+        self.detours.follow(cluster, &self.name);
         let cluster = &cluster.counting_learners(|it| it == self.name);
         let mut running = self.machine.master();
         match (cluster.master(&self.name).ok(), &*running) {
@@ -86,7 +100,8 @@ impl NodeTime {
                     counts: cluster.counts_path(&self.name),
                     epoch: self.folder.join("master.epoch"),
                 };
-                *running = Some(RunningMaster::start(cluster, master, &files, self.insecure)?);
+                let started = RunningMaster::start(cluster, master, &files, self.insecure)?;
+                running.insert(started).server.use_detours(self.detours.clone());
                 tracing::info!("this node runs a time master");
             }
         }

@@ -3,6 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use meridian_api::pb::CutLinksRequest;
 use meridian_client::{Client, Options};
 use meridian_cluster::{Address, ClusterFile, LOOPBACK, LocalLayout, Master, Source};
 use meridian_fleet::{Goal, Ports, block_on};
@@ -239,22 +240,27 @@ fn known_bug_masters_on_other_hosts_do_not_hear_that_a_region_is_retired() {
     assert_time_restarts(&mut hosts.cluster);
 }
 
-/// Each host's file has an address that nobody listens on for every node but its neighbours.
+/// Each host's file has an address that nobody listens on for every node but its neighbours. The links that it has to those are cut.
 #[test]
-#[should_panic(expected = "a ring has no time")]
-fn known_bug_six_nodes_in_a_ring_have_no_time() {
+fn six_nodes_in_a_ring_keep_the_time() {
     let mut hosts = Hosts::start(&layout(6, 0));
     let unused = Ports::reserve(6).unwrap();
     for me in 0..6 {
         let name = format!("node{me}");
         let mut file = hosts.file(&name);
-        for far in (2..5).map(|it| (me + it) % 6) {
+        let far = Vec::from_iter((2..5).map(|it| (me + it) % 6));
+        let drop_to = Vec::from_iter(far.iter().map(|&it| u32::from(it)));
+        let cut = CutLinksRequest { drop_from: drop_to.clone(), drop_to, ..Default::default() };
+        block_on(hosts.client(OPERATOR).cut_links(me, cut)).unwrap();
+        for far in far {
             file.nodes[usize::from(far)].peer = Address::new(LOOPBACK, unused.base + far);
         }
         hosts.give(&name, &file);
     }
     sleep(OUTAGE);
-    assert!(tells_the_time(&hosts.file(OPERATOR), 0), "a ring has no time");
+    for node in 0..6 {
+        assert!(tells_the_time(&hosts.file(OPERATOR), node), "node{node} has no time");
+    }
 }
 
 #[test]

@@ -44,6 +44,7 @@ pub use handshake::Credentials;
 use handshake::HANDSHAKE_TIMEOUT;
 pub use link::GAP_MIN;
 use link::Link;
+pub use wire::TIME;
 use wire::{Frame, Purpose, ROUTER};
 
 /// What the cluster file says of another node.
@@ -250,6 +251,14 @@ impl Transport {
             };
             (taken..alike.len()).for_each(|_| self.count_drop(false));
         }
+    }
+
+    /// It goes at once, unless that would take a new link past the hubs.
+    pub fn send_time(self: &Arc<Self>, node: NodeId, frame: Vec<u8>) {
+        let has_no_hubs = |peer: &Peer| peer.relays == Relays::default();
+        let direct = self.peers.load().get(usize::from(node)).is_some_and(has_no_hubs);
+        let to = Endpoint { node, lane: TIME };
+        self.send(TIME, &mut [Outgoing { to, frame, direct, may_wait: false }]);
     }
 
     /// Queues a frame, our own or one passing through, on the next link of its way.

@@ -26,6 +26,8 @@ pub const RECEIPT: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 /// In place of a lane.
 pub const ROUTER: u16 = u16::MAX;
 pub const FILE_VERSIONS: u16 = u16::MAX - 1;
+/// Its frames are those of [`Detours`](meridian_timekeeper::Detours).
+pub const TIME: u16 = u16::MAX - 2;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {

@@ -14,11 +14,12 @@ use std::time::{Duration, Instant};
 
 use meridian_clock::client::{Client, ClientOptions, Diagnostics, SourceOptions};
 use meridian_clock::ntp::Key;
-use meridian_clock::{Fault, Oscillator};
+use meridian_clock::{Fault, Oscillator, Quorums};
 use meridian_cluster::Address;
 use meridian_time::{ClockRefusal, Interval, Monotonic, Reminder, Span, Timestamp};
 
 use crate::FaultTarget;
+use crate::detour::{Detours, Silences};
 use crate::os::counter::raw_counter;
 use crate::os::socket::StampedSocket;
 use crate::os::worker::Worker;
@@ -89,6 +90,10 @@ struct State {
     addresses: Vec<Option<SocketAddr>>,
     /// For new sources, until the sync thread takes it. The old one may not reach them.
     next_socket: Option<StampedSocket>,
+    detours: Option<Arc<Detours>>,
+    silences: Silences,
+    /// While so many sources answer over UDP, no other is sought by a detour.
+    strong_quorum: usize,
 }
 
 impl TimeSource {
@@ -109,6 +114,10 @@ impl ClockOptions {
         let options = ClientOptions::new(sources.collect(), self.liars, self.poll, os::random());
         options.validate().map_err(io::Error::other)?;
         Ok(ClientOptions { has_far_regions: self.has_far_regions, ..options })
+    }
+
+    fn strong_quorum(&self) -> usize {
+        Quorums::new(self.sources.len(), self.liars).strong
     }
 
     pub(crate) fn resolve(&self) -> Vec<Option<SocketAddr>> {
@@ -140,6 +149,9 @@ impl Clock {
         let state = State {
             oscillator: Oscillator::default(),
             client,
+            detours: None,
+            silences: Silences::new(options.sources.len()),
+            strong_quorum: options.strong_quorum(),
             sources: options.sources,
             addresses,
             next_socket: None,
@@ -165,12 +177,19 @@ impl Clock {
         let mut state = self.shared.lock();
         let now = state.counter();
         state.client.change_sources(client, now);
+        (state.silences, state.strong_quorum) =
+            (Silences::new(addresses.len()), options.strong_quorum());
         (state.sources, state.addresses) = (options.sources, addresses);
         state.next_socket = Some(socket);
         self.shared.publish(&state);
         drop(state);
         self.syncer.wake();
         Ok(())
+    }
+
+    pub(crate) fn use_detours(&self, detours: Arc<Detours>) {
+        detours.for_clock.wake_by(self.syncer.bell());
+        self.shared.lock().detours = Some(detours);
     }
 
     /// Takes no lock and makes no system call. Never keep the result across a wait.

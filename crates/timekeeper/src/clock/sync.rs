@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use meridian_clock::client::{Diagnostics, Doubt};
 use meridian_clock::reminders;
-use meridian_time::{Reminder, Span};
+use meridian_time::{Monotonic, Reminder, Span};
 
 use super::{Shared, State};
+use crate::detour::Kind;
 use crate::os::socket::StampedSocket;
 use crate::os::worker::Bell;
 
@@ -64,13 +65,22 @@ fn shift_for(master: &str) -> u64 {
     SECRET.hash_one(master)
 }
 
+fn send(state: &State, socket: &StampedSocket, source: usize, question: &[u8]) {
+    state.addresses[source].inspect(|&address| socket.send(question, address));
+    if state.silences.is_silent(source)
+        && state.silences.answering() < state.strong_quorum
+        && let Some(detours) = &state.detours
+    {
+        detours.ask(&state.sources[source].name, Kind::QuestionOfClock, question);
+    }
+}
+
 fn remind(state: &State, socket: &StampedSocket, due: &[Reminder], masters: &[String]) {
-    for (source, address) in state.sources.iter().zip(&state.addresses) {
-        let Some(address) = address.filter(|_| masters.contains(&source.name)) else { continue };
-        for &question in due {
+    for (place, source) in state.sources.iter().enumerate() {
+        for &question in due.iter().filter(|_| masters.contains(&source.name)) {
             let round = question.round.wrapping_add(shift_for(&source.name));
             let question = Reminder { round, ..question };
-            socket.send(&reminders::encode_question(question, source.key.as_ref()), address);
+            send(state, socket, place, &reminders::encode_question(question, source.key.as_ref()));
         }
     }
 }
@@ -79,23 +89,39 @@ fn remind(state: &State, socket: &StampedSocket, due: &[Reminder], masters: &[St
 fn exchange(state: &mut State, socket: &mut StampedSocket) -> Vec<(String, Reminder)> {
     let mut answers = vec![];
     while let Some((source, request)) = state.client.poll_transmit(state.counter()) {
-        if let Some(address) = state.addresses[source] {
-            socket.send(&request, address);
-        }
+        state.silences.note_question(source);
+        send(state, socket, source, &request);
     }
     for arrival in std::iter::from_fn(|| socket.receive()).take(DATAGRAMS_PER_TURN) {
         let source = state.addresses.iter().position(|address| *address == Some(arrival.from));
-        let received = state.oscillator.read(arrival.at);
-        if let Some(master) = source.map(|place| &state.sources[place])
-            && let Some(mut answer) = reminders::decode_answer(arrival.bytes(), master.key.as_ref())
-        {
-            answer.round = answer.round.wrapping_sub(shift_for(&master.name));
-            answers.push((master.name.clone(), answer));
-        } else {
-            state.client.receive(source, arrival.bytes(), received, state.counter());
+        source.inspect(|&it| state.silences.note_answer(it));
+        answers.extend(take(state, source, arrival.bytes(), arrival.at));
+    }
+    if let Some(detours) = state.detours.clone() {
+        for relayed in std::iter::from_fn(|| detours.for_clock.take()).take(DATAGRAMS_PER_TURN) {
+            let source =
+                state.sources.iter().position(|it| detours.host_of(&it.name) == Some(relayed.from));
+            answers.extend(take(state, source, &relayed.bytes, relayed.at));
         }
     }
     answers
+}
+
+/// Gives a datagram to the client, or returns it if it answers a reminder. `at` is on the raw counter.
+fn take(
+    state: &mut State,
+    source: Option<usize>,
+    datagram: &[u8],
+    at: Monotonic,
+) -> Option<(String, Reminder)> {
+    if let Some(master) = source.map(|place| &state.sources[place])
+        && let Some(mut answer) = reminders::decode_answer(datagram, master.key.as_ref())
+    {
+        answer.round = answer.round.wrapping_sub(shift_for(&master.name));
+        return Some((master.name.clone(), answer));
+    }
+    state.client.receive(source, datagram, state.oscillator.read(at), state.counter());
+    None
 }
 
 fn log_changes(before: Option<&Diagnostics>, now: &Diagnostics) {
@@ -157,8 +183,6 @@ pub(super) fn resolve(shared: &Shared, bell: &Bell) {
 mod tests {
     use std::net::UdpSocket;
     use std::sync::{Arc, mpsc};
-
-    use meridian_time::Monotonic;
 
     use super::*;
     use crate::{Clock, ClockOptions, Reminding, TimeSource};

@@ -19,6 +19,7 @@ use meridian_clock::{Estimate, Fault, Oscillator};
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use crate::clock::break_oscillator;
+use crate::detour::{Detours, Kind, Relayed, Silences};
 use crate::os::counter::{raw_counter, system_time};
 use crate::os::socket::{Arrival, StampedSocket};
 use crate::os::worker::{Bell, Worker};
@@ -66,7 +67,8 @@ pub struct MasterServer {
     shared: Shared,
     boot: u128,
     source: Arc<Mutex<Option<Worker>>>,
-    _workers: Arc<[Worker; 2]>,
+    server: Arc<Worker>,
+    _chores: Arc<Worker>,
 }
 
 #[derive(Clone)]
@@ -78,6 +80,8 @@ struct Running {
     options: MasterOptions,
     /// By master. A name that does not resolve is silent.
     addresses: Vec<Option<SocketAddr>>,
+    detours: Option<Arc<Detours>>,
+    silences: Silences,
     /// The newest state that is yet to be written.
     unsaved: Option<Saved>,
 }
@@ -129,8 +133,15 @@ impl MasterServer {
         logic.revoke_askers(&options.revoked_askers);
         let memory = Memory::recall(&mut logic, files);
         let (upstream, addresses) = (options.upstream.clone(), vec![None; options.masters.len()]);
-        let running =
-            Running { oscillator: Oscillator::default(), logic, options, addresses, unsaved: None };
+        let running = Running {
+            oscillator: Oscillator::default(),
+            logic,
+            options,
+            detours: None,
+            silences: Silences::new(addresses.len()),
+            addresses,
+            unsaved: None,
+        };
         let shared = Shared(Arc::new(Mutex::new(running)));
         let source = upstream.follow(shared.clone())?;
 
@@ -140,8 +151,13 @@ impl MasterServer {
         let mut server =
             Server { shared: for_socket, socket, keys, memory, disk, logged: Default::default() };
         let server = Worker::spawn("master", move |bell| server.run(bell))?;
-        let (source, _workers) = (Arc::new(Mutex::new(source)), Arc::new([server, chores]));
-        Ok(Self { address, shared, boot, source, _workers })
+        let (source, server) = (Arc::new(Mutex::new(source)), Arc::new(server));
+        Ok(Self { address, shared, boot, source, server, _chores: Arc::new(chores) })
+    }
+
+    pub(crate) fn use_detours(&self, detours: Arc<Detours>) {
+        detours.for_master.wake_by(self.server.bell());
+        self.shared.lock().detours = Some(detours);
     }
 
     /// Goes on with other peers, another source or another floor. Returns whether any differs.
@@ -168,6 +184,7 @@ impl MasterServer {
         let mut running = self.shared.lock();
         let now = running.counter();
         running.logic.change(next, now);
+        running.silences = Silences::new(options.masters.len());
         (running.options, running.addresses) = (options, addresses);
         Ok(true)
     }
@@ -234,6 +251,34 @@ impl Running {
     }
 }
 
+enum Incoming {
+    Direct(Box<Arrival>),
+    Relayed(Relayed, Arc<Detours>),
+}
+
+impl Incoming {
+    fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Direct(it) => it.bytes(),
+            Self::Relayed(it, _) => &it.bytes,
+        }
+    }
+
+    fn at(&self) -> Monotonic {
+        match self {
+            Self::Direct(it) => it.at,
+            Self::Relayed(it, _) => it.at,
+        }
+    }
+
+    fn sender(&self) -> Option<SocketAddr> {
+        match self {
+            Self::Direct(it) => Some(it.from),
+            Self::Relayed(..) => None,
+        }
+    }
+}
+
 /// The thread that asks the peers, and answers everybody.
 struct Server {
     shared: Shared,
@@ -249,15 +294,15 @@ impl Server {
     fn run(&mut self, bell: &Bell) {
         // On the raw counter, so that a broken oscillator stops no tick.
         let mut next_tick = raw_counter();
-        let mut held: Option<Arrival> = None;
+        let mut held: Option<Incoming> = None;
         while !bell.stopping() {
             if raw_counter() >= next_tick {
                 next_tick = raw_counter() + self.tick();
             }
-            match held.take().or_else(|| self.socket.receive()) {
+            match held.take().or_else(|| self.receive()) {
                 None => _ = bell.wait(Some(self.socket.as_fd()), next_tick - raw_counter()),
                 Some(arrival) => {
-                    let due = arrival.at + self.shared.lock().logic.queue_delay();
+                    let due = arrival.at() + self.shared.lock().logic.queue_delay();
                     if raw_counter() < due {
                         bell.wait(None, due.min(next_tick) - raw_counter());
                         held = Some(arrival);
@@ -266,6 +311,20 @@ impl Server {
                     }
                 }
             }
+        }
+    }
+
+    fn receive(&mut self) -> Option<Incoming> {
+        self.socket.receive().map(|it| Incoming::Direct(it.into())).or_else(|| {
+            let detours = self.shared.lock().detours.clone()?;
+            Some(Incoming::Relayed(detours.for_master.take()?, detours))
+        })
+    }
+
+    fn reply(&self, answer: &[u8], asked: &Incoming) {
+        match asked {
+            Incoming::Direct(asked) => self.socket.reply(answer, asked),
+            Incoming::Relayed(asked, detours) => detours.reply(answer, asked),
         }
     }
 
@@ -279,6 +338,16 @@ impl Server {
             let Some((peer, question)) = running.logic.poll_transmit(now) else { break };
             generation::check();
             running.addresses[peer].inspect(|&to| self.socket.send(&question, to));
+            running.silences.note_question(peer);
+            if let Some(detours) = running.detours.as_ref()
+                && running.silences.is_silent(peer)
+            {
+                detours.ask(
+                    &running.options.masters[peer].1.name,
+                    Kind::QuestionOfMaster,
+                    &question,
+                );
+            }
         }
         self.hand_to_disk(&mut running);
         wait
@@ -286,27 +355,33 @@ impl Server {
 
     /// Each answer is stamped and sent by itself. In a batch, all would wait for the slowest, and that wait would be in
     /// their bounds.
-    fn answer(&mut self, arrival: &Arrival) {
+    fn answer(&mut self, arrival: &Incoming) {
         let key = self.keys.of_asker(arrival.bytes());
         if let Some(answer) = generation::answer_inquiry(arrival.bytes(), key.as_ref()) {
-            return self.socket.reply(&answer, arrival);
+            return self.reply(&answer, arrival);
         }
         let mut client = DefaultHasher::new();
-        arrival.from.hash(&mut client);
+        arrival.sender().hash(&mut client);
         let mut running = self.shared.lock();
         running.logic.expect_key(key);
-        let (received, now) = (running.oscillator.read(arrival.at), running.counter());
+        let (received, now) = (running.oscillator.read(arrival.at()), running.counter());
         let answer = running.logic.receive(arrival.bytes(), client.finish(), received, now);
+        // A peer's question shows only that its way to us is open.
+        if let Some(sender) = arrival.sender().filter(|_| answer.is_none())
+            && let Some(peer) = running.addresses.iter().position(|&it| it == Some(sender))
+        {
+            running.silences.note_answer(peer);
+        }
         generation::check();
         self.memory.save(&mut running.logic);
         self.hand_to_disk(&mut running);
         let dropped = running.logic.dropped();
         drop(running);
-        answer.inspect(|answer| self.socket.reply(answer, arrival));
-        if dropped.total() > self.logged.0 && arrival.at >= self.logged.1 {
+        answer.inspect(|answer| self.reply(answer, arrival));
+        if dropped.total() > self.logged.0 && arrival.at() >= self.logged.1 {
             let new = dropped.total() - self.logged.0;
             tracing::warn!(new, "dropped datagrams: {dropped:?}");
-            self.logged = (dropped.total(), arrival.at + LOG_PERIOD);
+            self.logged = (dropped.total(), arrival.at() + LOG_PERIOD);
         }
     }
 

@@ -19,7 +19,7 @@ use socket2::{Domain, Socket, Type};
 use super::counter::{nanos, raw_counter, system_time};
 
 /// Longer than any valid packet or fault order, so a longer datagram, cut to this, is still invalid.
-const BUFFER_LEN: usize = 512;
+pub const BUFFER_LEN: usize = 512;
 const _: () = assert!(BUFFER_LEN > meridian_clock::ntp::DATAGRAM_LEN_MAX);
 
 /// Room for some thousands of requests, which a fleet that starts at once can send. The kernel

@@ -30,10 +30,12 @@ impl Worker {
         Ok(Self { bell, thread: Some(thread) })
     }
 
-    /// Ends the thread's current wait, or its next.
     pub fn wake(&self) {
-        // It fails only when so many wake-ups are pending that one more changes nothing.
-        let _ = self.bell.event.write(1);
+        self.bell.ring();
+    }
+
+    pub fn bell(&self) -> Arc<Bell> {
+        self.bell.clone()
     }
 }
 
@@ -48,6 +50,12 @@ impl Drop for Worker {
 }
 
 impl Bell {
+    /// Ends the thread's current wait, or its next.
+    pub fn ring(&self) {
+        // It fails only when so many wake-ups are pending that one more changes nothing.
+        let _ = self.event.write(1);
+    }
+
     pub fn stopping(&self) -> bool {
         self.stopping.load(Ordering::Acquire)
     }
