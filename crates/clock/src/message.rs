@@ -66,6 +66,8 @@ pub(crate) struct Report {
     pub witness: Option<Witness>,
     /// The time at which it would restart.
     pub wish: Option<Interval>,
+    /// Those that it leaves out, with a bit for each.
+    pub retired_regions: u64,
 }
 
 /// A clock that has run ever since it served.

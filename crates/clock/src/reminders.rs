@@ -2,6 +2,7 @@
 //! A [`Reminder`] goes to the same port as NTP, with the same length and key, in its reserved mode.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use meridian_time::{Reminder, Timestamp};
@@ -96,6 +97,18 @@ impl Counts {
     pub(crate) fn ceiling(&self) -> Timestamp {
         let highest = self.ceilings.values().max().copied().unwrap_or(0);
         Timestamp::from_nanos(highest.try_into().unwrap_or(0))
+    }
+
+    /// Those that are retired in the newest epoch that it has heard of, with a bit for each.
+    pub(crate) fn retired_regions(&self) -> u64 {
+        let Range { start, end } = Reminder::RETIRED_REGIONS;
+        let ids = u64::from(start) << 32..u64::from(end) << 32;
+        let told = self.recent.range(ids.clone()).chain(self.older.range(ids));
+        let told = told.map(|(&id, &count)| Reminder { id, count, round: 0 });
+        let epoch =
+            |it: Reminder| self.tell(Reminder { id: it.id_of(Reminder::EPOCH), ..it }).count;
+        let current = told.filter(|&it| it.count >= epoch(it));
+        current.fold(0, |all, it| all | 1 << (it.subject() - start))
     }
 
     /// The answer to an asker that is not believed.

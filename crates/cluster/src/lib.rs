@@ -44,7 +44,7 @@ pub use folded::Folded;
 pub use host_file::{HOST_FILE_NAME, HostFile};
 pub use layout::*;
 pub use lookup::Lookup;
-pub use places::{FAR_REGIONS, REGIONS_MAX, REPLICAS};
+pub use places::{FAR_REGIONS, REGIONS_MAX, REPLICAS, RETIRED_REGION};
 pub use proof::{EpochSignature, Followers};
 pub use secrets::*;
 pub use source::{PtpDevice, Source};

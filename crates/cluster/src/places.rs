@@ -15,6 +15,8 @@ pub const REPLICAS: &str = "replicas";
 pub(crate) const ZONE: &str = "zone";
 /// Clocks keep order with those of other regions only if they expect some. So this comes an epoch before the first.
 pub const FAR_REGIONS: &str = "far_regions";
+/// Comes once a region is drained: the other regions' masters no longer count its separate ones.
+pub const RETIRED_REGION: &str = "retired_region";
 
 impl Edit {
     pub fn new(key: &str, value: impl ToString) -> Self {
@@ -30,7 +32,9 @@ impl Edit {
     }
 
     pub(crate) fn stays_in_the_history(&self) -> bool {
-        self.moves_replicas() || self.key == FAR_REGIONS || self.learner().is_some()
+        self.moves_replicas()
+            || [FAR_REGIONS, RETIRED_REGION].contains(&&*self.key)
+            || self.learner().is_some()
     }
 }
 
@@ -66,6 +70,22 @@ impl ClusterFile {
         self.active_nodes().map(|it| it.1.region).collect()
     }
 
+    /// Those whose separate masters are listed and not needed, until the region has a node again.
+    pub fn retired_regions(&self) -> BTreeSet<u16> {
+        let edits = self.edits.iter().filter(|it| it.key == RETIRED_REGION);
+        let edits = edits.filter_map(|it| Some((it.value.parse().ok()?, it.epoch)));
+        edits
+            .filter(|&(region, epoch)| self.was_drained(region, epoch, u32::MAX))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    /// Whether nodes have joined that region by the last epoch, and all were retired before the first.
+    fn was_drained(&self, region: u16, first: u32, last: u32) -> bool {
+        let nodes = || self.nodes.iter().filter(|it| it.region == region && it.joined <= last);
+        nodes().next().is_some() && nodes().all(|it| it.retired.is_some_and(|it| it < first))
+    }
+
     /// The epoch from which clocks expect others in far regions.
     pub fn far_regions_since(&self) -> Option<u32> {
         let is_founded_so = self.nodes.iter().any(|it| it.joined == 0 && it.region > 0);
@@ -88,7 +108,7 @@ impl ClusterFile {
     }
 
     pub(crate) fn check_places(&self) -> Result<(), String> {
-        for edit @ Edit { key, value, .. } in
+        for edit @ Edit { key, value, epoch } in
             self.edits.iter().filter(|it| it.stays_in_the_history())
         {
             let why = match edit.zoned_node().or(edit.learner()) {
@@ -97,6 +117,11 @@ impl ClusterFile {
                     "`meridian move-masters` places the masters"
                 }
                 Some(_) if !is_plain_name(value) => "a zone is letters, digits, `-`, `_` or `.`",
+                None if key == RETIRED_REGION
+                    && !value.parse().is_ok_and(|it| self.was_drained(it, *epoch, *epoch)) =>
+                {
+                    "`meridian drain` retires a region"
+                }
                 None if key == FAR_REGIONS && value != "true" => "it cannot be taken back",
                 None if key == REPLICAS && self.replicas == 1 => {
                     "a cluster of one replica stays so; restore a backup into a new one"

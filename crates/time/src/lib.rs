@@ -244,6 +244,8 @@ impl Reminder {
     pub const WHOLE_AT: Range<u32> = 1..(1 << 16) + 1;
     /// Each node's saved time, by its number.
     pub const SAVED_TIMES: Range<u32> = 2 << 16..3 << 16;
+    /// By region: the last epoch of which it is known that this region's masters are not needed.
+    pub const RETIRED_REGIONS: Range<u32> = 3 << 16..(3 << 16) + u64::BITS;
 
     /// What the command that writes nodes off tells the masters, with its epoch as the count.
     pub const OF_A_WRITE_OFF: [u32; 2] = [Self::EPOCH, Self::WRITE_OFF];

@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
 use meridian_clock::Fault;
-use meridian_cluster::ClusterFile;
+use meridian_cluster::{ClusterFile, REGIONS_MAX};
+use meridian_time::Reminder;
 
 use crate::cluster::{
     RunningMaster, check_keeps_the_time, clock_options, fault_port, master_options,
@@ -85,6 +86,7 @@ impl NodeTime {
 
     fn place_master(&self, cluster: &ClusterFile) -> Result<()> {
         self.detours.follow(cluster, &self.name);
+        self.clock().remind_first_of(retired_regions(cluster));
         let cluster = &cluster.counting_learners(|it| it == self.name);
         let mut running = self.machine.master();
         match (cluster.master(&self.name).ok(), &*running) {
@@ -107,6 +109,18 @@ impl NodeTime {
         }
         Ok(())
     }
+}
+
+/// For separate masters, which take no epochs.
+fn retired_regions(cluster: &ClusterFile) -> Vec<Reminder> {
+    const SUBJECTS: std::ops::Range<u32> = Reminder::RETIRED_REGIONS;
+    const _: () = assert!(SUBJECTS.start + REGIONS_MAX as u32 <= SUBJECTS.end);
+    let reminder = |region: u16| Reminder {
+        id: Reminder::id(&cluster.id, SUBJECTS.start + u32::from(region)),
+        count: cluster.epoch.into(),
+        round: 0,
+    };
+    cluster.retired_regions().into_iter().map(reminder).collect()
 }
 
 impl Machine {

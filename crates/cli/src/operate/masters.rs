@@ -71,11 +71,12 @@ pub fn describe_offset(offset: Span) -> Option<String> {
     })
 }
 
-/// Whether it is a separate master of a region whose nodes are all retired.
-pub fn is_of_a_retired_region(cluster: &ClusterFile, master: &Master) -> bool {
+/// Whether it is a separate master that still counts, although its region's nodes are all retired.
+pub fn is_of_a_drained_region(cluster: &ClusterFile, master: &Master) -> bool {
     !master.is_in_node
         && cluster.nodes.iter().any(|it| it.region == master.region)
         && !cluster.active_regions().contains(&master.region)
+        && !cluster.retired_regions().contains(&master.region)
 }
 
 /// The masters whose machines or regions have no active node left but had one of `retired`, which an operator may take
@@ -85,7 +86,8 @@ pub fn left_behind<'a>(cluster: &'a ClusterFile, retired: &[String]) -> Vec<&'a 
         let nodes = || cluster.nodes.iter().filter(|it| it.machine == master.machine);
         match master.is_in_node {
             true => retired.contains(&master.name),
-            false if is_of_a_retired_region(cluster, master) => cluster
+            false if cluster.retired_regions().contains(&master.region) => false,
+            false if is_of_a_drained_region(cluster, master) => cluster
                 .nodes
                 .iter()
                 .any(|it| it.region == master.region && retired.contains(&it.name)),
@@ -98,9 +100,9 @@ pub fn left_behind<'a>(cluster: &'a ClusterFile, retired: &[String]) -> Vec<&'a 
     cluster.masters.iter().filter(is_left).collect()
 }
 
-pub fn warn_of(left: &[&Master]) -> Option<String> {
+pub fn warn_of(cluster: &ClusterFile, left: &[&Master]) -> Option<String> {
     let names = Vec::from_iter(left.iter().map(|it| format!("{} on {}", it.name, it.machine)));
-    let way = match left.iter().all(|it| it.is_in_node) {
+    let way = match left.iter().all(|it| it.is_in_node || is_of_a_drained_region(cluster, it)) {
         true => "run `meridian move-masters`",
         false => "see \"Changing the masters\" in docs/deploy.md",
     };

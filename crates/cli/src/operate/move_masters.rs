@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use meridian_cluster::{Change, ClusterFile, Edit, Master};
+use meridian_cluster::{Change, ClusterFile, Edit, Master, RETIRED_REGION};
 use meridian_fleet::{Canvass, Fleet, Goal, Lifetime, PATIENCE, Quorum, Surveyor, running};
 use meridian_model::NodeId;
+use meridian_timekeeper::Stage;
 use meridian_timekeeper::cluster::ask_masters;
 use serde_json::json;
 
@@ -73,7 +74,7 @@ fn missed_masters(canvass: &Canvass) -> BTreeSet<NodeId> {
 /// The masters also leave the nodes that are `gone`, while those stay silent.
 fn take_steps(file: &ClusterFile, liars: u32, gone: &BTreeSet<NodeId>) -> Result<ClusterFile> {
     let (mut file, mut steady_since, mut moved_at) = (file.clone(), Instant::now(), Instant::now());
-    file = remove_masters_of_retired_regions(file)?;
+    file = retire_masters_of_drained_regions(file)?;
     if file.masters.iter().all(|it| !it.is_in_node) {
         return Ok(file);
     }
@@ -170,25 +171,51 @@ pub fn check_keeps_the_time(file: &ClusterFile, next: &ClusterFile) -> Result<()
     }
 }
 
-/// The others would wait for those after a power cut. Separate masters take no epochs, so this is done only where all
-/// that stay run from our copy of the file.
-fn remove_masters_of_retired_regions(file: ClusterFile) -> Result<ClusterFile> {
+/// The others would wait for those after a power cut. If all that stay run from our copy of the file, the rest are deleted
+/// from it. Otherwise an epoch has the nodes tell them, since separate masters take none.
+fn retire_masters_of_drained_regions(file: ClusterFile) -> Result<ClusterFile> {
     let (old, staying): (Vec<_>, Vec<_>) =
-        file.masters.iter().partition(|it| masters::is_of_a_retired_region(&file, it));
+        file.masters.iter().partition(|it| masters::is_of_a_drained_region(&file, it));
+    if old.is_empty() || Surveyor::new(&file)?.survey().shortfall(Goal::Settled).is_some() {
+        return Ok(file);
+    }
     let here = running(&file.path);
-    if old.is_empty()
-        || !staying.iter().all(|it| here.contains_key(&it.name))
-        || Surveyor::new(&file)?.survey().shortfall(Goal::Settled).is_some()
-    {
+    if !staying.iter().all(|it| here.contains_key(&it.name)) {
+        let regions = BTreeSet::from_iter(old.iter().map(|it| it.region));
+        let edits = regions.into_iter().map(|it| Edit::new(RETIRED_REGION, it));
+        let change = Change { edits: edits.collect(), ..Change::default() };
+        let file = Canvass::of(&file)?.catch_up()?.publish(&change)?.0;
+        eprintln!("Epoch {} {}.", file.epoch, change.describe());
         return Ok(file);
     }
     let mut fleet = Fleet::of(&std::env::current_exe()?, file.clone(), Lifetime::Detached);
     old.iter().try_for_each(|it| fleet.stop(&it.name))?;
     Ok(file.rewrite(|current| {
         let mut next = current.clone();
-        next.masters.retain(|it| !masters::is_of_a_retired_region(current, it));
+        next.masters.retain(|it| !masters::is_of_a_drained_region(current, it));
         Ok(next)
     })?)
+}
+
+/// The others may have restarted the time without a retired region's masters, so those must have given up theirs.
+pub fn check_return_of_regions(file: &ClusterFile, change: &Change) -> Result<()> {
+    let mut regions = file.retired_regions();
+    regions.retain(|&region| change.add.iter().any(|it| it.region == region));
+    if regions.is_empty() {
+        return Ok(());
+    }
+    let answers = ask_masters(file)?;
+    for master in file.masters.iter().filter(|it| regions.contains(&it.region)) {
+        let answer = answers.get(&*master.name);
+        ensure!(
+            answer.is_some_and(|it| it.stage == Stage::Retired),
+            "region {} cannot return yet. Its master {} must first hear from the others that it is retired, but it {}",
+            master.region,
+            master.name,
+            masters::state(file, answer)
+        );
+    }
+    Ok(())
 }
 
 /// Its masters all stop at once, and its nodes need the time until then.

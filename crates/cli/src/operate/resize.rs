@@ -188,6 +188,7 @@ impl Follow {
         let surveyor = Surveyor::new(&canvass.newest)?;
         let before = surveyor.survey();
         check_room(&before, &change)?;
+        super::move_masters::check_return_of_regions(&canvass.newest, &change)?;
         let checked = |base: &ClusterFile| {
             // Another command came first, and two changes that are each safe may not be so together.
             if base.epoch != canvass.newest.epoch {
@@ -253,7 +254,7 @@ impl Follow {
             (false, retired) if retired.is_empty() => "Every group is in place.".to_owned(),
             (false, retired) => format!("Every group is in place. None needs {retired} any more."),
         })?;
-        masters::warn_of(&left).inspect(|warning| eprintln!("{warning}"));
+        masters::warn_of(&cluster, &left).inspect(|warning| eprintln!("{warning}"));
         Ok(())
     }
 }

@@ -313,10 +313,10 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         references: references.collect(),
         booked_offset_ns: offsets.max_by_key(|it| it.unsigned_abs()).unwrap_or(0),
         masters_lacking,
-        masters_left_behind: masters::warn_of(&masters::left_behind(
+        masters_left_behind: masters::warn_of(
             cluster,
-            &Vec::from_iter(retired),
-        )),
+            &masters::left_behind(cluster, &Vec::from_iter(retired)),
+        ),
         masters_misplaced: masters::advise_a_move(cluster),
         groups_without_leader: survey.groups_short_of(Goal::Led).len(),
         shards_stopped: stopped.iter().map(|&group| cluster.sharding().shards_in(group)).sum(),

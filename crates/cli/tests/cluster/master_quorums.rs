@@ -232,11 +232,15 @@ fn the_time_restarts_without_the_separate_masters_of_a_retired_region() {
 }
 
 #[test]
-#[should_panic(expected = "they wait for the retired region")]
-fn known_bug_masters_on_other_hosts_do_not_hear_that_a_region_is_retired() {
+fn masters_on_other_hosts_hear_from_their_nodes_that_a_region_is_retired() {
     let mut hosts = Hosts::start_from(with_a_second_region());
     let said = hosts.run(OPERATOR, "drain node1 node3 node5").succeeds();
-    assert!(said.contains("Keep these machines on") && said.contains("master3"), "{said}");
+    assert!(!said.contains("Keep these machines on"), "{said}");
+    eventually("its own masters stop serving", || {
+        let answers = meridian_timekeeper::cluster::ask_masters(hosts.cluster.fleet.cluster());
+        answers.unwrap()["master3"].stage == meridian_timekeeper::Stage::Retired
+    });
+    hosts.run(OPERATOR, "set retired_region=0").fails(2, "`meridian drain` retires a region");
     assert_time_restarts(&mut hosts.cluster);
 }
 

@@ -149,6 +149,7 @@ impl Master {
             time: live.map(|it| self.interval(it, now)).or(proposed),
             witness,
             wish: self.wish.map(|it| it.project(now)),
+            retired_regions: self.counts.retired_regions(),
         }
     }
 }

@@ -18,6 +18,7 @@ mod lags;
 mod line;
 mod mending;
 mod peers;
+mod retired;
 mod saved;
 mod series;
 mod setting;
@@ -249,6 +250,7 @@ impl Master {
 
         let regions = self.regions(now);
         match self.live_line(now) {
+            _ if self.is_retired(&regions[1..]) => self.retire(now),
             Some(line) => self.steer(line, &regions, elapsed.clamp(Span::ZERO, AHEAD), now),
             None => self.seek_time(&regions, system_time, now),
         }

@@ -3,7 +3,7 @@
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use super::source::UNSEEN_MAX;
-use super::{Master, NEAR, Peer, ask_status, is_near};
+use super::{Master, NEAR, Peer, ask_status, is_near, retired};
 use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::gap;
 use crate::message::{Answer, Report};
@@ -190,11 +190,13 @@ impl Master {
         }
     }
 
-    /// Our own comes first.
+    /// Our own comes first. Others that are retired are left out.
     pub(super) fn regions(&self, now: Monotonic) -> Vec<Region> {
         let mut numbers: Vec<u16> = self.links.iter().map(|it| it.peer.region).collect();
         numbers.sort_by_key(|&it| (it != self.region(), it));
         numbers.dedup();
+        let left_out = self.counts.retired_regions();
+        numbers.retain(|&it| it == self.region() || !retired::has(left_out, it));
         let region = |number| {
             let links = || self.links.iter().filter(move |it| it.peer.region == number);
             let is_ours = number == self.region();

@@ -49,12 +49,14 @@ pub enum Stage {
     WaitsForRegion {
         region: u16,
     },
+    Retired,
 }
 
 impl fmt::Display for Stage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Serving => f.write_str("serves"),
+            Self::Retired => f.write_str("is not needed, since its region is retired"),
             Self::Saving => f.write_str("waits for its disk"),
             Self::NoSource => f.write_str("waits for its source"),
             Self::SourcesStep => f.write_str("waits for a step to reach all sources"),

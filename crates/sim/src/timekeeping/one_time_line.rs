@@ -1,6 +1,8 @@
 //! Masters that cannot all hear each other must not begin a second time line, or slide into one.
 
 use meridian_clock::master::Stage;
+use meridian_clock::reminders;
+use meridian_time::Reminder;
 
 use super::stories::{Ending, begin_with};
 use super::*;
@@ -103,4 +105,45 @@ fn known_bug_a_two_faced_liar_parts_masters_that_have_no_sources() {
     run.begin_two_faced_lies();
     run.cut_off_the_last_honest_master();
     run.run_for(secs(150)).unwrap();
+}
+
+impl Run {
+    /// As the nodes of region 0 do. Its masters are the first three.
+    fn tell_epoch(&mut self, epoch: u64, retired: Option<u32>) {
+        let regions = retired.map(|it| Reminder::RETIRED_REGIONS.start + it);
+        for subject in regions.into_iter().chain([Reminder::EPOCH]) {
+            let reminder = Reminder { id: Reminder::id("", subject), count: epoch, round: 0 };
+            let question = reminders::encode_question(reminder, None);
+            (0..3).for_each(|host| drop(self.masters.ask(host, &question, 0)));
+        }
+    }
+}
+
+/// Region 1's masters run on, out of reach. The time that restarts without them is an hour ahead of theirs.
+#[test]
+fn the_time_restarts_without_a_retired_region_whose_masters_take_it_when_they_return() -> Ending {
+    let mut run = begin_with(3, 2, true, None)?;
+    run.nodes[NODES_PER_REGION..].iter_mut().for_each(|it| it.is_retired = true);
+    run.step_sources(0..6, secs(3_600));
+    run.cut_off(3..6, secs(40));
+    run.run_for(secs(10))?;
+    run.reboot(0..3);
+    run.tell_epoch(2, None);
+    run.tell_epoch(1, Some(1));
+    run.run_for(secs(20))?;
+    assert_eq!(run.stage(0), Stage::TooFewToRestart { region: 1 }, "one node's file is old");
+    run.tell_epoch(2, Some(1));
+    run.recover_within(secs(1))?;
+    assert_eq!((run.offset(), run.stage(3)), (Span::ZERO, Stage::Serving));
+    run.run_for(secs(12))?;
+    assert_eq!(run.stage(3), Stage::Retired);
+
+    run.tell_epoch(3, None);
+    for node in NODES_PER_REGION..2 * NODES_PER_REGION {
+        run.nodes[node].is_retired = false;
+        run.restart_node(node);
+    }
+    run.run_for(secs(1))?;
+    run.recover_within(secs(12))?;
+    run.run_for(secs(10))
 }

@@ -90,6 +90,8 @@ struct State {
     addresses: Vec<Option<SocketAddr>>,
     /// For new sources, until the sync thread takes it. The old one may not reach them.
     next_socket: Option<StampedSocket>,
+    /// They go ahead of those that the [`Reminding`] gives.
+    first_reminders: Vec<Reminder>,
     detours: Option<Arc<Detours>>,
     silences: Silences,
     /// While so many sources answer over UDP, no other is sought by a detour.
@@ -149,6 +151,7 @@ impl Clock {
         let state = State {
             oscillator: Oscillator::default(),
             client,
+            first_reminders: Vec::new(),
             detours: None,
             silences: Silences::new(options.sources.len()),
             strong_quorum: options.strong_quorum(),
@@ -185,6 +188,11 @@ impl Clock {
         drop(state);
         self.syncer.wake();
         Ok(())
+    }
+
+    /// They replace the last ones, and their answers are of no interest.
+    pub(crate) fn remind_first_of(&self, reminders: Vec<Reminder>) {
+        self.shared.lock().first_reminders = reminders;
     }
 
     pub(crate) fn use_detours(&self, detours: Arc<Detours>) {

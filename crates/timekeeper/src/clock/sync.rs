@@ -77,7 +77,8 @@ fn send(state: &State, socket: &StampedSocket, source: usize, question: &[u8]) {
 
 fn remind(state: &State, socket: &StampedSocket, due: &[Reminder], masters: &[String]) {
     for (place, source) in state.sources.iter().enumerate() {
-        for &question in due.iter().filter(|_| masters.contains(&source.name)) {
+        let all = state.first_reminders.iter().chain(due);
+        for &question in all.filter(|_| masters.contains(&source.name)) {
             let round = question.round.wrapping_add(shift_for(&source.name));
             let question = Reminder { round, ..question };
             send(state, socket, place, &reminders::encode_question(question, source.key.as_ref()));
