@@ -11,6 +11,7 @@ mod edits;
 mod file;
 mod fixed;
 mod folded;
+mod followed_masters;
 mod history;
 mod host_file;
 mod layout;

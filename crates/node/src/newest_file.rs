@@ -75,7 +75,9 @@ pub fn put_back(found: &ClusterFile, newest: ClusterFile) -> ClusterFile {
 
 /// The file that the node of that name is to start by.
 pub fn caught_up(found: &ClusterFile, name: &str) -> anyhow::Result<ClusterFile> {
-    Ok(put_back(found, found.caught_up_for(name)?))
+    let newest = put_back(found, found.caught_up_for(name)?);
+    let region = newest.node(name)?.1.region;
+    Ok(meridian_timekeeper::cluster::with_masters_followed(&newest, name, region))
 }
 
 /// The operator's word that a stopped node is to go by this file, whichever it has followed before.

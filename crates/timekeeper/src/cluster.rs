@@ -41,6 +41,7 @@ pub fn start_master(
     name: &str,
     insecure: bool,
 ) -> Result<(RunningMaster, Option<FaultPort>)> {
+    let cluster = &with_masters_followed(cluster, name, cluster.master(name)?.region);
     let master = cluster.master(name)?;
     ensure!(!master.is_in_node, "{name} runs its master itself: start it with `meridian node`");
     cluster.check_time_is_migrated(name)?;
@@ -51,8 +52,23 @@ pub fn start_master(
         epoch: cluster.epoch_path(name),
     };
     let running = RunningMaster::start(cluster, master, &files, insecure)?;
+    note_masters_followed(cluster, name);
     let (control, server) = (master.control.as_ref(), running.server.clone());
     Ok((running, fault_port(cluster, name, control, master.bind, insecure, server)?))
+}
+
+/// What the process called `name` is to start by. It then follows the file like one that has kept running.
+pub fn with_masters_followed(cluster: &ClusterFile, name: &str, region: u16) -> ClusterFile {
+    cluster.with_masters_followed(name, region, |file, master| {
+        Keys::of(file, Some(name)).is_ok_and(|it| it.towards(&master.name).is_ok())
+    })
+}
+
+/// A folder that is full or read-only stops no process.
+pub(crate) fn note_masters_followed(cluster: &ClusterFile, name: &str) {
+    if let Err(error) = cluster.note_masters_followed(name) {
+        tracing::warn!(%error, "a restart will count the masters of the cluster file at once");
+    }
 }
 
 impl RunningMaster {
@@ -154,6 +170,7 @@ impl FileWatch {
         if server.change(master_options(&next, master)?)? {
             tracing::info!("following the changed cluster file");
         }
+        note_masters_followed(&next, &self.name);
         self.followed = next;
         Ok(())
     }
@@ -180,9 +197,13 @@ pub(crate) fn check_keeps_the_time(
     let answers = ask_each(longer, asked, ask_status, decode_status)?;
     let serves = |it: &Master| answers.get(&*it.name).is_some_and(|it| it.stage == Stage::Serving);
     let silent = next.masters_to_ask(region).filter(|it| !serves(it)).map(|it| &*it.name);
+    // While all are starting, none serves yet. A new one that does not run would then keep it so.
+    let runs = |it: &Master| answers.contains_key(&*it.name);
+    let can_start = next.spare_masters(region, runs).is_some()
+        || after.difference(&before).all(|it| answers.contains_key(it.as_str()));
     ensure!(
         next.spare_masters(region, serves).is_some()
-            || current.spare_masters(region, serves).is_none(),
+            || current.spare_masters(region, serves).is_none() && can_start,
         "too few would serve. It is followed once {} does",
         Vec::from_iter(silent).join(" or ")
     );

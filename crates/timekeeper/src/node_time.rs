@@ -10,6 +10,7 @@ use meridian_time::Reminder;
 
 use crate::cluster::{
     RunningMaster, check_keeps_the_time, clock_options, fault_port, master_options,
+    note_masters_followed,
 };
 use crate::{Clock, Detours, FaultPort, FaultTarget, MasterFiles};
 
@@ -50,6 +51,7 @@ impl NodeTime {
             detours,
             _fault_port,
         };
+        note_masters_followed(cluster, name);
         time.place_master(cluster).map(|()| time)
     }
 
@@ -76,6 +78,9 @@ impl NodeTime {
         if has_changed && next.masters_in(region).next().is_some() {
             self.clock().change_sources(clock_options(next, region, Some(&self.name))?)?;
             tracing::info!("asking the changed time masters");
+        }
+        if current.listed_masters().ne(next.listed_masters()) {
+            note_masters_followed(next, &self.name);
         }
         // A node must not fall behind the cluster's epochs for the sake of a master that the others can do without.
         if let Err(error) = self.place_master(next) {

@@ -154,17 +154,23 @@ fn the_successor_of_a_dead_separate_master_counts_only_once_it_serves() {
 }
 
 #[test]
-#[should_panic(expected = "the restart has stopped the time")]
-fn known_bug_a_restarted_master_counts_a_listed_successor_that_does_not_run() {
+fn a_restarted_master_or_node_counts_no_listed_successor_that_does_not_run() {
     let (mut cluster, ports) = (settled(&layout(3, 3)), Ports::reserve(2).unwrap());
     cluster.fleet.kill("master2").unwrap();
     let new = Master { machine: "new".into(), ..Master::on("new", 0, LOOPBACK, ports.base) };
     edit(&mut cluster, |file| file.masters.push(new));
     eventually("it waits", || log(&cluster, "master0").contains("too few would serve"));
-    cluster.fleet.kill("master1").unwrap();
-    cluster.fleet.start("master1").unwrap();
+    let restarted = ["master0", "master1", "node0"];
+    restarted.iter().for_each(|it| cluster.fleet.kill(it).unwrap());
+    restarted.iter().for_each(|it| cluster.fleet.start(it).unwrap());
     sleep(OUTAGE);
     assert!(tells_the_time(cluster.fleet.cluster(), 0), "the restart has stopped the time");
+    cluster.fleet.start("new").unwrap();
+    for name in restarted {
+        eventually("it follows", || {
+            log(&cluster, name).contains("following the changed cluster file")
+        });
+    }
 }
 
 #[test]
