@@ -12,6 +12,7 @@ pub mod local;
 pub mod masters;
 pub mod migrate;
 pub mod move_masters;
+mod moved_addresses;
 pub mod placement;
 mod protection;
 pub mod rebalance;

@@ -41,7 +41,9 @@ pub fn run(args: Args) -> Result<()> {
             canvass = Canvass::of(&start_masters_for(&cluster, liars)?)?;
         }
         let change = Change { edits: args.edits, ..Change::default() };
-        check_keeps_the_time(&canvass.newest, &canvass.newest.with(&change)?)?;
+        let next = canvass.newest.with(&change)?;
+        check_keeps_the_time(&canvass.newest, &next)?;
+        super::moved_addresses::check(&canvass, &next)?;
         let missed;
         (cluster, missed) = canvass.publish(&change)?;
         eprintln!("Epoch {} {}.", cluster.epoch, change.describe());

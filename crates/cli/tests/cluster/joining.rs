@@ -183,12 +183,14 @@ fn only_epochs_change_the_settings_and_addresses_of_a_host_that_has_a_host_file(
 }
 
 #[test]
-#[should_panic(expected = "it moved the ports of all running nodes")]
-fn known_bug_set_moves_the_ports_of_most_running_nodes() {
-    let site = Site::by_the_manual();
-    let port = site.ports.base + 100;
-    let set = site.operate(&format!("set node0.port={port} node1.port={port} node2.port={port}"));
-    assert!(!set.0.status.success(), "it moved the ports of all running nodes");
+fn set_moves_no_address_that_a_quorum_needs() {
+    let mut site = Site::by_the_manual();
+    let port = site.ports.base + 110;
+    site.operate(&format!("set node0.port={port} node1.port={port}")).fails(1, "no quorum");
+    site.operate("set node1.host=127.2.0.21 node2.host=127.2.0.22").fails(1, "no quorum");
+    site.kill("node2");
+    site.operate(&format!("set node1.port={port}")).fails(1, "no quorum until node1 had restarted");
+    site.operate(&format!("set node2.port={port}")).succeeds();
 }
 
 #[test]
