@@ -63,8 +63,12 @@ impl ClusterFile {
             add: only(&self.nodes, |it| it.joined == epoch),
             retire: names(only(&self.nodes, |it| it.retired == Some(epoch))),
             survivors: names(only(&self.nodes, |it| it.survivor == Some(epoch))),
-            start_masters: names(only(&self.nodes, |it| it.master_from == Some(epoch))),
-            stop_masters: names(only(&self.nodes, |it| it.master_until == Some(epoch))),
+            start_masters: names(only(&self.nodes, |it| {
+                it.master_epochs().step_by(2).any(|it| it == epoch)
+            })),
+            stop_masters: names(only(&self.nodes, |it| {
+                it.master_epochs().skip(1).step_by(2).any(|it| it == epoch)
+            })),
             pin: pins.collect(),
             edits: only(&self.edits, |it| it.epoch == epoch),
             tokens: only(&self.tokens, |it| it.epoch == epoch),

@@ -253,6 +253,9 @@ pub struct Node {
     /// The epoch from which it runs a time master, and the one from which it no longer does.
     pub master_from: Option<u32>,
     pub master_until: Option<u32>,
+    /// The later epochs in which it has begun to again, and ceased to, in turn.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub master_again: Vec<u32>,
     /// These two are as for a [`Master`], should it run one.
     pub source: Option<crate::Source>,
     pub source_key: Option<PathBuf>,

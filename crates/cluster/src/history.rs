@@ -44,6 +44,9 @@ impl ClusterFile {
             if let Some(epoch) = node.master_from {
                 let _ = writeln!(text, "master {epoch} {}", node.master_until.unwrap_or(u32::MAX));
             }
+            for epoch in &node.master_again {
+                let _ = writeln!(text, "master again {epoch}");
+            }
         }
         for Pin { epoch, group, node, extra_load } in &self.pins {
             let _ = writeln!(text, "{epoch} {group} {extra_load} {node}");
@@ -72,6 +75,7 @@ impl ClusterFile {
             node.survivor.take_if(|it| *it > epoch);
             node.master_from.take_if(|it| *it > epoch);
             node.master_until.take_if(|it| *it > epoch);
+            node.master_again.retain(|&it| it <= epoch);
         }
         then.derive_masters();
         then.pins.retain(|it| it.epoch <= epoch);
@@ -99,6 +103,7 @@ impl ClusterFile {
         for (ours, theirs) in next.nodes.iter_mut().zip(&other.nodes) {
             (ours.retired, ours.survivor) = (theirs.retired, theirs.survivor);
             (ours.master_from, ours.master_until) = (theirs.master_from, theirs.master_until);
+            ours.master_again.clone_from(&theirs.master_again);
         }
         next.nodes.extend_from_slice(&other.nodes[self.nodes.len()..]);
         next.derive_masters();

@@ -256,6 +256,7 @@ impl Node {
             survivor: None,
             master_from: None,
             master_until: None,
+            master_again: Vec::new(),
             source: None,
             source_key: None,
             tag: None,

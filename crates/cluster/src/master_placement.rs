@@ -84,7 +84,7 @@ impl ClusterFile {
         let nodes = self.active_nodes().filter(|&(id, it)| {
             it.region == region
                 && !is_gone(id)
-                && (it.runs_a_master() || it.master_from.is_none() && is_up(id))
+                && (it.runs_a_master() || self.can_run_a_master(it) && is_up(id))
         });
         let nodes = Vec::from_iter(nodes.map(|(id, it)| Seat {
             node: Some(id),

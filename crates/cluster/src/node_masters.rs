@@ -17,7 +17,24 @@ pub(crate) const LEARNER: &str = "learner";
 
 impl Node {
     pub fn runs_a_master(&self) -> bool {
-        self.master_from.is_some() && self.master_until.is_none()
+        self.master_epochs().count() % 2 == 1
+    }
+
+    /// Those in which its master has started and stopped, in turn.
+    pub fn master_epochs(&self) -> impl Iterator<Item = u32> {
+        self.master_from
+            .into_iter()
+            .chain(self.master_until)
+            .chain(self.master_again.iter().copied())
+    }
+
+    fn set_master(&mut self, runs: bool, epoch: u32) {
+        match (self.master_from, self.master_until) {
+            _ if runs == self.runs_a_master() => {}
+            (None, _) => self.master_from = Some(epoch),
+            (_, None) => self.master_until = Some(epoch),
+            _ => self.master_again.push(epoch),
+        }
     }
 
     /// It answers on the UDP port with the number of the node's `peer` port.
@@ -89,27 +106,34 @@ impl ClusterFile {
     pub(crate) fn change_masters(&mut self, change: &Change) -> Result<()> {
         for name in &change.start_masters {
             let (id, _) = self.node(name)?;
-            self.nodes[usize::from(id)].master_from.get_or_insert(self.epoch);
+            self.nodes[usize::from(id)].set_master(true, self.epoch);
         }
         for name in &change.stop_masters {
             let (id, _) = self.node(name)?;
-            self.nodes[usize::from(id)].master_until.get_or_insert(self.epoch);
+            self.nodes[usize::from(id)].set_master(false, self.epoch);
         }
         self.derive_masters();
         Ok(())
     }
 
     pub fn is_learner(&self, node: &Node) -> bool {
-        node.master_from.is_none()
+        let last = node.master_epochs().last();
+        !node.runs_a_master()
             && node.retired.is_none()
-            && self.edits.iter().any(|it| it.learner() == Some(&node.name))
+            && self.edits.iter().any(|it| it.learner() == Some(&node.name) && Some(it.epoch) > last)
+    }
+
+    /// All masters have a source, or none has. That may have changed since its own master stopped.
+    pub(crate) fn can_run_a_master(&self, node: &Node) -> bool {
+        node.master_from.is_none()
+            || self.masters.iter().all(|it| it.source.is_some() == node.source.is_some())
     }
 
     /// The file as it would be if those learners counted. A learner goes by that with itself.
     pub fn counting_learners(&self, is_counted: impl Fn(&str) -> bool) -> Self {
         let mut then = self.clone();
         for node in then.nodes.iter_mut().filter(|it| is_counted(&it.name) && self.is_learner(it)) {
-            node.master_from = Some(self.epoch);
+            node.set_master(true, self.epoch);
         }
         then.derive_masters();
         then
@@ -122,12 +146,14 @@ impl ClusterFile {
 
     pub(crate) fn check_masters_in_nodes(&self) -> std::result::Result<(), String> {
         for node in &self.nodes {
-            let (name, from, until) = (&node.name, node.master_from, node.master_until);
-            let is_in_order = from.is_none_or(|it| (node.joined..=self.epoch).contains(&it))
-                && until.is_none_or(|it| from.is_some_and(|from| from < it) && it <= self.epoch);
+            let (name, from) = (&node.name, node.master_from);
+            let is_in_order = node.master_epochs().is_sorted_by(|a, b| a < b)
+                && node.master_epochs().all(|it| (node.joined..=self.epoch).contains(&it))
+                && (from.is_some() || node.master_until.is_none())
+                && (node.master_until.is_some() || node.master_again.is_empty());
             if !is_in_order {
                 return Err(format!(
-                    "the `master_from` and `master_until` of `{name}` have been edited"
+                    "the `master_from`, `master_until` or `master_again` of `{name}` have been edited"
                 ));
             } else if !self.has_masters_in_nodes(node.region)
                 && from.is_none()

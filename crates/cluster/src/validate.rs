@@ -57,8 +57,7 @@ fn check_sizes(cluster: &ClusterFile) -> Verdict {
     let ends = cluster
         .nodes
         .iter()
-        .flat_map(|it| [it.retired, it.survivor, it.master_from, it.master_until])
-        .flatten();
+        .flat_map(|it| it.retired.into_iter().chain(it.survivor).chain(it.master_epochs()));
     let records = cluster.tokens.len()
         + cluster.revocations.len()
         + cluster.write_offs.len()
@@ -293,7 +292,8 @@ pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
             (
                 id,
                 it.identity(),
-                [it.retired, it.survivor, it.master_from, it.master_until].map(by_then),
+                [it.retired, it.survivor].map(by_then),
+                Vec::from_iter(it.master_epochs().filter(|&it| it <= old.epoch)),
             )
         });
         let pins = cluster.pins.iter().filter(|pin| pin.epoch <= old.epoch).cloned();

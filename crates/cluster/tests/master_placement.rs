@@ -223,3 +223,32 @@ fn random_shapes_and_histories_survive_just_what_they_are_said_to() {
         "{checked} were checked, and {limited} limited by masters"
     );
 }
+
+#[test]
+fn a_node_whose_master_has_left_runs_one_again_when_that_survives_more() {
+    let mut shape = meridian_cluster::Shape::default();
+    shape.settings.liars = 1;
+    let layout = meridian_cluster::LocalLayout { shape, nodes: 4, masters: 0, lanes: 1 };
+    let mut files = vec![layout.found(std::path::Path::new("."), 1000)];
+    let mut apply = |change: &dyn Fn(&ClusterFile) -> Change| {
+        let (last, first) = (files.last().unwrap().clone(), &files[0]);
+        let next = last.with(&change(&last)).unwrap();
+        assert_eq!(next.change_in(next.epoch).describe(), change(&last).describe());
+        let parsed = ClusterFile::parse(&next.to_text().unwrap(), &next.path).unwrap();
+        assert_eq!(first.extended_by(&parsed).unwrap().masters, next.masters);
+        assert_eq!(last.extended_by(&parsed).unwrap().history_hash(), next.history_hash());
+        files.push(next.clone());
+        next
+    };
+    for _ in 0..2 {
+        let without = apply(&|it| it.move_of_masters(|node| node != 0, |node| node == 0));
+        assert!(without.masters.len() == 3 && !without.is_learner(&without.nodes[0]));
+        let edits = vec![meridian_cluster::Edit::making_a_learner("node0")];
+        let learning = apply(&|_| Change { edits: edits.clone(), ..Change::default() });
+        assert_eq!(learning.counting_learners(|_| true).masters.len(), 4);
+        assert_eq!(apply(&|it| it.move_of_masters(|_| true, |_| false)).masters.len(), 4);
+    }
+    let mut edited = files.pop().unwrap();
+    edited.nodes[0].master_again.truncate(1);
+    assert!(files.pop().unwrap().extended_by(&edited).is_err(), "its history was rewritten");
+}

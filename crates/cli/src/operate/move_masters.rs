@@ -56,8 +56,8 @@ pub fn start_masters_for(file: &ClusterFile, liars: u32) -> Result<ClusterFile> 
     take_steps(file, liars, &BTreeSet::new())
 }
 
-/// The silent nodes that other nodes can stand in for, where the time cannot do without another master. They never
-/// run one again, so none is given up while a second machine of its region is silent, as in the outage of a zone.
+/// The silent nodes that other nodes can stand in for, where the time cannot do without another master.
+/// None is given up while a second machine of its region is silent, as in the outage of a zone.
 fn missed_masters(canvass: &Canvass) -> BTreeSet<NodeId> {
     let file = &canvass.newest;
     let is_up = |it: &Master| file.node(&it.name).ok().is_none_or(|it| canvass.has_answered(it.0));
@@ -231,8 +231,7 @@ fn unfinished_drain_of_a_region(file: &ClusterFile) -> Result<Option<String>> {
 /// The masters and learners that serve. One that has missed the last step does so by an older list, whose quorums the
 /// next one may not meet, and is left out.
 fn current_masters(file: &ClusterFile) -> Result<BTreeSet<String>> {
-    let last_step =
-        file.nodes.iter().flat_map(|it| [it.master_from, it.master_until]).flatten().max();
+    let last_step = file.nodes.iter().flat_map(|it| it.master_epochs()).max();
     let all = file.counting_learners(|_| true);
     let (answers, surveyor) = (ask_masters(&all)?, Surveyor::new(file)?);
     let survey = surveyor.survey();

@@ -107,6 +107,17 @@ fn healed_waits_until_the_time_can_do_without_another_node() {
 }
 
 #[test]
+fn a_node_that_returns_takes_the_place_of_the_next_master_that_dies() {
+    let mut cluster = healed_but_for_a_master();
+    cluster.run("move-masters").succeeds();
+    cluster.fleet.start("node0").unwrap();
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cluster.fleet.kill("node1").unwrap();
+    cluster.run("move-masters").succeeds();
+    assert_eq!(masters(&mut cluster), ["node0", "node2", "node3", "node4"]);
+}
+
+#[test]
 fn a_successor_that_does_not_hear_its_source_counts_only_once_that_is_mended() {
     let mut cluster = Cluster::create(&layout(3, 0));
     let Some(servers) = Chronyds::start(cluster.folder(), 1, 0) else { return };
