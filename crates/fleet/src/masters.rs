@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use meridian_cluster::{Master, Tolerance};
 use meridian_model::NodeId;
-use meridian_timekeeper::cluster::ask_masters;
+use meridian_timekeeper::cluster::{ask_masters, counts_the_same};
 use meridian_timekeeper::{MasterStatus, Stage};
 
 use crate::{Goal, Survey};
@@ -27,6 +27,16 @@ impl Survey<'_> {
             return None;
         }
         let answers = ask_masters(cluster).unwrap_or_default();
+        // It may need one that has gone, and so stop with the next that does.
+        let is_outdated = |it: &&Master| {
+            answers.get(&*it.name).is_some_and(|answer| !counts_the_same(cluster, it, answer))
+        };
+        if let Some(Master { name, .. }) = cluster.listed_masters().find(is_outdated) {
+            return Some(format!(
+                "{name} goes by another list of time masters, so the loss of one could stop the time. Give each separate \
+                 master the newest cluster file, as with `meridian invite {name}`"
+            ));
+        }
         let is_gone = |master: &Master| {
             gone.iter().any(|&it| cluster.nodes[usize::from(it)].machine == master.machine)
         };

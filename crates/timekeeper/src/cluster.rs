@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_clock::Fault;
-use meridian_clock::master::{Stage, Status, ask_status, decode_status};
+use meridian_clock::master::{Stage, Status, ask_status, decode_status, digest};
 use meridian_clock::ntp::Key;
 use meridian_clock::protection::{Inquiry, Protection};
 use meridian_cluster::{Address, ClusterFile, Master, Role, Source};
@@ -124,20 +124,30 @@ pub(crate) fn master_options(cluster: &ClusterFile, master: &Master) -> Result<M
         None if cluster.references.is_empty() => Upstream::Nothing,
         None => Upstream::References(references(cluster, &keys)?),
     };
-    // One that shares its machine with an earlier one is asked by nobody, and stands in for that one in its own list.
-    let asked = (0..cluster.region_count()).flat_map(|region| cluster.masters_to_ask(region));
-    let is_mate = |it: &Master| (it.region, &it.machine) == (master.region, &master.machine);
-    let all: Vec<_> = asked.map(|it| if is_mate(it) { master } else { it }).collect();
+    let all = counted_by(cluster, master);
     let peer = |it: &&Master| Ok((it.region, source(&keys, &it.name, &it.address)?));
     Ok(MasterOptions {
         masters: all.iter().map(peer).collect::<Result<_>>()?,
-        me: all.iter().position(|it| is_mate(it)).expect("some master of its machine is asked"),
+        me: all.iter().position(|&it| it == master).expect("some master of its machine is asked"),
         liars: cluster.settings.liars as usize,
         upstream,
         floor: cluster.time_floor(),
         trusts_disks: cluster.settings.trust_disks,
         revoked_askers: cluster.revoked_key_ids(&master.name),
     })
+}
+
+/// One that shares its machine with an earlier one is asked by nobody, and stands in for that one in its own list.
+fn counted_by<'a>(cluster: &'a ClusterFile, master: &'a Master) -> Vec<&'a Master> {
+    let asked = (0..cluster.region_count()).flat_map(|region| cluster.masters_to_ask(region));
+    let is_mate = |it: &Master| (it.region, &it.machine) == (master.region, &master.machine);
+    asked.map(|it| if is_mate(it) { master } else { it }).collect()
+}
+
+/// Whether a master that gave this answer counts the same masters in its region as this file does.
+pub fn counts_the_same(cluster: &ClusterFile, master: &Master, answer: &Status) -> bool {
+    let ours = counted_by(cluster, master).into_iter().filter(|it| it.region == master.region);
+    digest(ours.map(|it| &*it.name)) == answer.masters
 }
 
 struct FileWatch {

@@ -261,6 +261,40 @@ fn masters_on_other_hosts_hear_from_their_nodes_that_a_region_is_retired() {
     assert_time_restarts(&mut hosts.cluster);
 }
 
+/// Three separate masters have no sources, so node0 has come to run a fourth. Only the nodes know that.
+fn with_outdated_separate_masters() -> Hosts {
+    let mut cluster = Cluster::create(&layout(4, 3));
+    edit(&mut cluster, |file| file.references.clear());
+    let hosts = Hosts::start_from(cluster);
+    assert!(hosts.run(OPERATOR, "move-masters").succeeds().contains("node0"));
+    hosts
+}
+
+fn update_separate_masters(hosts: &Hosts) {
+    let newest = hosts.file(OPERATOR);
+    hosts.cluster.fleet.cluster().extended_by(&newest).unwrap().save().unwrap();
+    hosts.run(OPERATOR, "status --wait whole").succeeds();
+}
+
+#[test]
+fn whole_waits_until_separate_masters_count_the_same_masters_as_the_nodes() {
+    let hosts = with_outdated_separate_masters();
+    let waited = hosts.run(OPERATOR, "status --wait whole --timeout-s 2");
+    assert!(waited.said().contains("goes by another list"), "{}", waited.said());
+    update_separate_masters(&hosts);
+}
+
+#[test]
+#[should_panic(expected = "one lost master has stopped the time")]
+fn known_bug_separate_masters_do_not_hear_that_a_nodes_master_has_moved() {
+    let mut hosts = with_outdated_separate_masters();
+    update_separate_masters(&hosts);
+    hosts.run(OPERATOR, "drain node0").succeeds();
+    hosts.cluster.fleet.kill("master2").unwrap();
+    sleep(OUTAGE);
+    assert!(tells_the_time(&hosts.file(OPERATOR), 1), "one lost master has stopped the time");
+}
+
 /// Each host's file has an address that nobody listens on for every node but its neighbours. The links that it has to those are cut.
 #[test]
 fn six_nodes_in_a_ring_keep_the_time() {

@@ -117,6 +117,7 @@ impl Master {
             awaits_step: !self.source.lags.is_empty(),
             has_source: self.source.blindness(now).is_some(),
             ceiling: self.durable.0,
+            masters: self.digest_of_our_region(),
         }
     }
 

@@ -48,7 +48,7 @@ pub use saved::Saved;
 use setting::Proposal;
 use source::Source;
 pub use source::UNSEEN_MAX;
-pub use status::{Stage, Status, ask_status, decode_status};
+pub use status::{Stage, Status, ask_status, decode_status, digest};
 
 /// How far the ceiling is raised above the clock.
 pub const AHEAD: Span = Span::from_secs(3);

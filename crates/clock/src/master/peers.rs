@@ -183,6 +183,11 @@ impl Master {
         self.links[self.options.me].peer.region
     }
 
+    pub(super) fn digest_of_our_region(&self) -> u32 {
+        let ours = self.links.iter().filter(|it| it.peer.region == self.region());
+        super::digest(ours.map(|it| &*it.peer.name))
+    }
+
     pub(super) fn take_the_silent_as_down(&mut self) {
         for (place, link) in self.links.iter_mut().enumerate() {
             link.is_stated_down =

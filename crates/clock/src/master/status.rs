@@ -24,6 +24,13 @@ pub struct Status {
     /// Whether it has lately heard its source.
     pub has_source: bool,
     pub ceiling: Timestamp,
+    /// The [`digest`] of those that it counts in its region.
+    pub masters: u32,
+}
+
+/// Of a set of masters, by their names.
+pub fn digest<'a>(names: impl Iterator<Item = &'a str>) -> u32 {
+    names.fold(0, |all, it| all.wrapping_add(crc32fast::hash(it.as_bytes())))
 }
 
 #[derive(
