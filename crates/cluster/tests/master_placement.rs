@@ -236,7 +236,7 @@ fn a_node_whose_master_has_left_runs_one_again_when_that_survives_more() {
         assert_eq!(next.change_in(next.epoch).describe(), change(&last).describe());
         let parsed = ClusterFile::parse(&next.to_text().unwrap(), &next.path).unwrap();
         assert_eq!(first.extended_by(&parsed).unwrap().masters, next.masters);
-        assert_eq!(last.extended_by(&parsed).unwrap().history_hash(), next.history_hash());
+        assert_eq!(last.extended_by(&parsed).unwrap().nodes, next.nodes);
         files.push(next.clone());
         next
     };
