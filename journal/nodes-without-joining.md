@@ -72,4 +72,14 @@ Tests on real processes found four cases that 0.4.0 survived and the new masters
 | A master is frozen while `liars` others are dead. | The time stops until an operator releases the masters. | Open. |
 
 In the last case the frozen master could follow its peer, whose leap equals its source's step. But a liar can leap along with a true step, while the dead masters are only cut off and serve the old time with it.
-That would trade a stop for a wrong order, so we left the stop.
+That would trade a stop for a wrong order, so we left the stop. Two runs show it, for masters A, B and C on three machines:
+
+| | A's source, by A's counter | B, by A's counter | C |
+|---|---|---|---|
+| A is frozen for 200 ms. | leaps by 200 ms | leaps by 200 ms | is dead |
+| The sources step by 200 ms, and B lies. | leaps by 200 ms | leaps by 200 ms | is cut off from A, and serves the old time with B |
+
+A sees the same in both. If it follows B, then in the second run A and B are 200 ms above B and C. Only a counter on a fourth machine could tell the two apart, and nodes do not send theirs.
+
+A master that reboots beside a dead one waits 14 s for a like reason. Its source and its one peer agree both when all is well, and when the source has stepped back and that peer lies along. Only a time above all that nodes can have made of its old answers is safe in both.
+Its machine's uptime could count toward that silence, which would save a real reboot up to 10 s. That is not built: it needs proof that the counter began at this boot, which a restored or cloned machine does not give.

@@ -46,6 +46,12 @@ Separate masters have no epochs. There each process asks who serves before it fo
 A stand-in for a replica is a group's own decision. One for a master would be an epoch, which nodes do not make by themselves. So a cluster that can heal gets a spare master in advance, which takes six machines.
 With four or five machines and `liars = 1`, no set does without two. `healed` then waits, and `move-masters` takes the master off the dead node. That still needs an operator.
 
+| a stand-in without an operator | why not |
+|---|---|
+| A node makes the epoch. | Only an operator's token can change the cluster file, and `changes` names it. Voters would have to take a change from a node's key. |
+| Five masters, of which three serve with covers. | Two such quorums may share only the liar, so order would rest on the sources. Sets that share an honest master and do without two need six. With four machines, that holds for any stand-in. |
+| A spare takes the dead master's seat, once the other three have pledged on disk to count it instead. | It looks sound if each answer says whom its master counts, and a quorum takes only answers that agree. The way back, old disks and epochs that cross it need a model first. This is the one to try. |
+
 ## What it cost
 
 - With `liars = 1`, six or more machines run six masters where they ran four. Nine nodes in three zones run nine where they ran seven.

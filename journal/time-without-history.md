@@ -71,13 +71,14 @@ It takes over only a doubt that more than `liars` share (`WORST_DOUBT`). Today t
 
 Steps 1 and 2 can land alone, but slow local reads across regions until step 3. One region is touched only by step 5.
 
-1. **Tests first.** Let the masters' seeds draw smears, even counts, added and retired regions, and unequal distances. Give the oracle two marks: the highest transfer, and the highest answer.
+1. **Tests first,** which is built: see `sim/src/timekeeping/order.rs`. Let the masters' seeds draw smears, even counts, added and retired regions, and unequal distances. Give the oracle two marks: the highest transfer, and the highest answer.
 2. **The plain quorum.** Masters already sample far masters. Let each add to `Time` a far interval, from a majority of regions, each by its own quorum and within the bound. Nodes outvote liars on it as on the cover. Commit 51976106 did this with nodes that poll far masters, which 600 nodes should not.
    Derive `COVER_MAX`, `STAMP_AHEAD_MAX` and `LOGGED_AHEAD_MAX` from the largest round trip. Make a region that is provably apart steer toward the majority, so that the far interval stays one round trip wide.
    *Delete* `lags.rs`, `series.rs`, `offsets_in_doubt`, `heed_the_excused`, `Doubts::lags`, and `Source`'s `missed`, `hidden`, `stairs`, `far_sight` and `hideable`. With them go `late.pml`, `series.pml`, `stairs.pml` and four planted mistakes. `Saved` needs a new version that still reads the old.
 3. **Leases,** in the masters' reports. `Reading` gets both intervals and the lease's end. Transfers use the far one, and local answers today's cover while the lease runs. A local read waits for the far lower end to pass the newest commit that it shows.
 4. **The flag.** A region is in doubt once its booked steps pass 0.5 ms, or it was blind for long enough to miss as much. That ends when all regions report like offsets after a step that none could have missed, or on `--settle`, which then restores only speed.
    *Delete* the simulated operator, and the known issues of smears, unseen steps and covers that stay wide.
-5. **Converging.** Replace `follow_witness`'s expectations and `has_parted` by the rule above, and take doubts by `Region::borne_out`. That mends `known_bug_a_reboot_spreads_the_doubts_of_one_flapping_source`.
+5. **Converging.** Replace `follow_witness`'s expectations and `has_parted` by the rule above, and take doubts by `Region::borne_out`. Doubts already spread [only where that keeps order](bugs/doubts-spread-by-reboots.md).
+   The rule for witnesses is not built. The new seeds found no masters that fail to converge, and the modelled rule would lose the case in which one master of three follows another beside a dead one.
 
 Within a region, [the rule for giving offsets back](bugs/offset-given-back-alone.md) already goes by measurement, and stays. So does the cover of 2f+1 masters, which [nothing but a source or more masters can replace](bugs/liar-among-sourceless-masters.md).

@@ -97,6 +97,30 @@ fn known_bug_a_master_without_its_source_keeps_the_offset_of_two_others() {
     assert!(run.offset().abs() < millis(1), "the offset stays at {}", run.offset());
 }
 
+/// Both sources hold true time, at opposite ends. Either master may be the liar, so a node must allow for all of both.
+#[test]
+#[should_panic(expected = "time has not come back")]
+fn known_bug_two_wide_sources_that_barely_meet_give_no_time() {
+    let mut run = begin_with(3, 1, true, None).unwrap();
+    run.masters.stop(2);
+    run.masters.hosts[0].source.reach = (millis(15), Span::ZERO);
+    run.masters.hosts[1].source.reach = (Span::ZERO, millis(15));
+    run.run_for(secs(120)).unwrap();
+    run.recover_within(secs(30)).unwrap();
+}
+
+/// Only the region that is down could say which steps its sources have taken meanwhile.
+#[test]
+#[should_panic(expected = "it waits for the region that is down")]
+fn known_bug_a_region_that_was_long_without_its_sources_needs_every_other() {
+    let mut run = begin_with(3, 3, true, None).unwrap();
+    let returns = run.now() + secs(300);
+    run.masters.hosts[3..6].iter_mut().for_each(|it| it.source.lost_until = returns);
+    (6..9).for_each(|it| run.masters.stop(it));
+    run.run_for(secs(360)).unwrap();
+    assert!(run.read(NODES_PER_REGION).is_some(), "it waits for the region that is down");
+}
+
 #[test]
 fn time_resumes_once_all_masters_stop_lying() -> Ending {
     for (masters, regions, by) in [(3, 1, -416), (5, 1, -7_000), (4, 1, 416), (3, 3, -416)] {
