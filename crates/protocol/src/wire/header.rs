@@ -4,12 +4,13 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Fitness, Header};
+use super::{Fitness, Header, Time};
 
 impl BorshSerialize for Header {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let small = (self.fitness as u8) << 2
+        let small = u8::from(self.time.is_set_back) << 4
+            | (self.fitness as u8) << 2
             | u8::from(self.promises_next_frame) << 1
             | u8::from(self.knows_boot);
         (small, self.from_boot, self.sequence, self.heard, self.time).serialize(writer)?;
@@ -32,7 +33,7 @@ impl BorshDeserialize for Header {
             sequence,
             heard,
             knows_boot,
-            time,
+            time: Time { is_set_back: small >> 4 & 1 == 1, ..time },
             fitness: fitness[usize::from(small >> 2 & 3)],
             health_report,
             echo,

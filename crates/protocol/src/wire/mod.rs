@@ -74,6 +74,8 @@ pub struct Time {
     /// The sender knows that two machines have proved this past.
     pub proved: Timestamp,
     /// The sender's clock has fallen back against its counter, so it bears out no other that has.
+    /// It travels among the header's flags.
+    #[borsh(skip)]
     pub is_set_back: bool,
 }
 
