@@ -112,11 +112,11 @@ fn known_bug_two_wide_sources_that_barely_meet_give_no_time() {
 /// Only the region that is down could say which steps its sources have taken meanwhile.
 #[test]
 #[should_panic(expected = "it waits for the region that is down")]
-fn known_bug_a_region_that_was_long_without_its_sources_needs_every_other() {
-    let mut run = begin_with(3, 3, true, None).unwrap();
+fn known_bug_a_region_that_was_long_without_its_sources_needs_another() {
+    let mut run = begin_with(3, 2, true, None).unwrap();
     let returns = run.now() + secs(300);
     run.masters.hosts[3..6].iter_mut().for_each(|it| it.source.lost_until = returns);
-    (6..9).for_each(|it| run.masters.stop(it));
+    (0..3).for_each(|it| run.masters.stop(it));
     run.run_for(secs(360)).unwrap();
     assert!(run.read(NODES_PER_REGION).is_some(), "it waits for the region that is down");
 }
@@ -184,4 +184,16 @@ fn a_reboot_does_not_spread_the_doubts_of_one_flapping_source() -> Ending {
         assert!(cover < millis(15), "the covers stay {cover} wide after {turns:?} of {masters}");
     }
     Ok(())
+}
+
+/// To master 1, master 0 may be the honest one, and master 2 a liar that hides a step.
+#[test]
+#[should_panic(expected = "the covers stay")]
+fn known_bug_a_master_on_an_empty_disk_takes_the_doubts_of_one_flapping_source() {
+    let mut run = begin_with(3, 3, true, None).unwrap();
+    run.flap_sources(0..1).unwrap();
+    run.masters.hosts[1].files = Default::default();
+    run.reboot([1]);
+    run.run_for(secs(60)).unwrap();
+    assert!(run.widest_cover() < millis(15), "the covers stay {} wide", run.widest_cover());
 }
