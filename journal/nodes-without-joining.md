@@ -69,7 +69,7 @@ Tests on real processes found four cases that 0.4.0 survived and the new masters
 | Three masters are frozen for 100 ms, 3 s apart. | Each took its freeze for a step of its source, and fell silent for 10 s. The time ended 90 ms wrong. | No honest clock leaps. So a master whose peers all leap away at once sets its clock by them, with no silence. |
 | A power cut, while one of three sources is down or wrong. | A restart needs all three masters, and one with no source took no part. | It seconds its peers' proposal, since only its disk is needed. It sets no clock by that. |
 | Two regions begin at a floor while they do not hear each other. | Each began at the floor, a second apart, for good. | Only the first region begins at a floor. |
-| A master is frozen while `liars` others are dead. | The time stops until an operator releases the masters. | Open. |
+| A master is frozen while `liars` others are dead. | The time stops until an operator releases the masters. | [The nodes' clocks mend it](bugs/frozen-master-beside-dead-ones.md). It is open where too few other machines run a node. |
 
 In the last case the frozen master could follow its peer, whose leap equals its source's step. But a liar can leap along with a true step, while the dead masters are only cut off and serve the old time with it.
 That would trade a stop for a wrong order, so we left the stop. Two runs show it, for masters A, B and C on three machines:
@@ -79,7 +79,7 @@ That would trade a stop for a wrong order, so we left the stop. Two runs show it
 | A is frozen for 200 ms. | leaps by 200 ms | leaps by 200 ms | is dead |
 | The sources step by 200 ms, and B lies. | leaps by 200 ms | leaps by 200 ms | is cut off from A, and serves the old time with B |
 
-A sees the same in both. If it follows B, then in the second run A and B are 200 ms above B and C. Only a counter on a fourth machine could tell the two apart, and nodes do not send theirs.
+A sees the same in both. If it follows B, then in the second run A and B are 200 ms above B and C. The node on B's machine may be the one wrong clock, so it takes a node on a fourth machine to tell the two apart.
 
 A master that reboots beside a dead one waits 14 s for a like reason. Its source and its one peer agree both when all is well, and when the source has stepped back and that peer lies along. Only a time above all that nodes can have made of its old answers is safe in both.
 Its machine's uptime could count toward that silence, which would save a real reboot up to 10 s. That is not built: it needs proof that the counter began at this boot, which a restored or cloned machine does not give.

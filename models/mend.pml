@@ -3,6 +3,7 @@
  *
  * Up to F masters are bad at a time: a counter leaps, which its master takes for a step of its source, or a liar tells
  * each peer any time. Any peer that is far from a master may seem to it to have just leapt, and any may be silent.
+ * F + 1 nodes, of which F may be wrong, may tell it their clocks. If all are ahead of it, one peer fewer will do.
  * What must hold: no master that is not bad ever changes its clock, and one that has mended its own is right again.
  *
  * Times are distances from the masters' line. Left out: drift, and the ordinary setting of clocks, which `restart.pml` has.
@@ -14,13 +15,13 @@
 #ifdef FOLLOWS_LIARS
 #define QUORUM F
 #else
-#define QUORUM (F + 1)
+#define QUORUM (is_proved_behind -> F : F + 1)
 #endif
 #define SILENT 9
 #define each(m) for (m : 0 .. N - 1)
 
 short clock[N], heard[N];
-bool is_bad[N];
+bool is_bad[N], is_proved_behind;
 byte bad, me, peer;
 hidden short m, n, count, same, time;
 
@@ -39,7 +40,14 @@ active proctype masters() {
                 :: peer != me && is_bad[peer] -> if :: heard[peer] = -1 :: heard[peer] = 0 :: heard[peer] = 1 fi
                 fi
             }
-            skip;
+            /* The right node's clock is on the line, and the wrong ones say anything. Any may be silent. */
+            if
+#ifdef WRONG_NODES_ALONE
+            :: is_proved_behind = true
+#endif
+            :: clock[me] < 0 -> is_proved_behind = true
+            :: skip
+            fi;
             d_step {
                 count = 0; time = SILENT;
                 each (m) { count = count + (heard[m] != SILENT && heard[m] != clock[me]) }
@@ -59,7 +67,7 @@ active proctype masters() {
                 skip
             }
         fi;
-        me = 0; peer = 0
+        me = 0; peer = 0; is_proved_behind = false
     }
     od
 }

@@ -10,6 +10,8 @@ pub(crate) struct Question {
     pub nonce: u64,
     /// A node says for how long it will go by the answer's cover. Without that, a report is wanted.
     pub used_for: Option<Span>,
+    /// A node's machine, and what its clock read as the question left.
+    pub asker: Option<(u32, Interval)>,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

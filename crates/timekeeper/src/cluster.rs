@@ -350,7 +350,13 @@ pub fn clock_options(
     let poll = Span::from_millis(cluster.settings.clock_poll_ms.into());
     let options =
         ClockOptions::new(sources.collect::<Result<_>>()?, cluster.settings.liars as usize, poll);
-    Ok(ClockOptions { has_far_regions: cluster.far_regions_since().is_some(), ..options })
+    // A machine goes by the number of its first node, which no epoch changes.
+    let node = asker.and_then(|it| cluster.node(it).ok());
+    let machine =
+        node.and_then(|it| cluster.nodes.iter().position(|first| first.machine == it.1.machine));
+    let (has_far_regions, machine) =
+        (cluster.far_regions_since().is_some(), machine.map(|it| it as u32));
+    Ok(ClockOptions { has_far_regions, machine, ..options })
 }
 
 fn references(cluster: &ClusterFile, keys: &Keys) -> Result<Vec<TimeSource>> {

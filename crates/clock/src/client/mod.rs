@@ -77,6 +77,8 @@ pub struct ClientOptions {
     pub liars: usize,
     /// Whether clocks that ask other masters answer for the same ledger.
     pub has_far_regions: bool,
+    /// A node's. It then tells the masters its readings, which show one whose counter has stood still.
+    pub machine: Option<u32>,
     /// The mean time between rounds of requests.
     pub poll: Span,
     /// For how many poll periods a sample is kept.
@@ -94,6 +96,7 @@ impl ClientOptions {
             sources,
             liars,
             has_far_regions: false,
+            machine: None,
             poll,
             window_polls,
             jitter_percent: 25,
@@ -236,7 +239,8 @@ impl Client {
             self.sources.iter().position(is_due)?
         };
         let used_for = self.options.window() * 2 + FRESH;
-        Some((place, self.sources[place].request(self.rng.random(), used_for, now)))
+        let asker = self.options.machine.zip(self.read(now).ok().map(|it| it.interval));
+        Some((place, self.sources[place].request(self.rng.random(), used_for, asker, now)))
     }
 
     /// Takes a datagram that had arrived by `received`. `from` is `None` for an address that is no

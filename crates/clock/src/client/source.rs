@@ -41,11 +41,17 @@ impl Source {
         Self { options, ..Self::default() }
     }
 
-    pub fn request(&mut self, random: u64, used_for: Span, now: Monotonic) -> Vec<u8> {
+    pub fn request(
+        &mut self,
+        random: u64,
+        used_for: Span,
+        asker: Option<(u32, Interval)>,
+        now: Monotonic,
+    ) -> Vec<u8> {
         self.asked += 1;
         self.wanted_from.take_if(|from| *from <= now);
         let question =
-            Question { nonce: self.requests.open(random, now), used_for: Some(used_for) };
+            Question { nonce: self.requests.open(random, now), used_for: Some(used_for), asker };
         signed::encode(QUESTION, &question, self.options.key.as_ref())
     }
 

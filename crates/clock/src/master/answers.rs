@@ -60,11 +60,16 @@ impl Master {
             });
             return Ok(ntp::answer(datagram, key, times)?.to_vec());
         }
-        let Question { nonce, used_for } = signed::decode(QUESTION, datagram, key)?;
+        let Question { nonce, used_for, asker } = signed::decode(QUESTION, datagram, key)?;
         let time = used_for.and_then(|it| self.time(it, now));
         let time = time.map(|it| it.map(|it| said(left, it)));
         let report = used_for.is_none().then(|| self.report(now).map(|it| said(left, it)));
-        Ok(signed::encode(ANSWER, &Answer { nonce, held: left - received, time, report }, key))
+        let answer = Answer { nonce, held: left - received, time, report };
+        let answer = signed::encode(ANSWER, &answer, key);
+        if let Some((machine, reading)) = asker {
+            self.hear_node(machine, reading, Key::id_in(datagram), received);
+        }
+        Ok(answer)
     }
 
     fn remember(&mut self, question: Reminder) -> Reminder {

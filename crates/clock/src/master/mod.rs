@@ -144,6 +144,10 @@ pub struct Master {
     started: Monotonic,
     ticked: Monotonic,
     hurries_until: Monotonic,
+    /// By machine: a node's last reading, if that was ahead of our clock.
+    nodes_ahead: std::collections::BTreeMap<u32, Estimate>,
+    /// When its source last began to step, and its offset until then.
+    before_step: Option<(Monotonic, Span)>,
     faults: Faults,
     counts: Counts,
     revoked_askers: Vec<u32>,
@@ -197,6 +201,8 @@ impl Master {
             started: now,
             ticked: now,
             hurries_until: now + AHEAD,
+            nodes_ahead: Default::default(),
+            before_step: None,
             faults: Faults::default(),
             counts: Counts::default(),
             revoked_askers: Vec::new(),
@@ -286,6 +292,9 @@ impl Master {
         }
         let (clock, offset) = (self.line.and_then(|it| it.read(now)), self.source.offset);
         let step = self.source.hear(Estimate { at: now, interval, ..sample }, clock);
+        if step.is_some() {
+            self.note_step(offset, now);
+        }
         // A proposal from before the step would undo its booking.
         self.proposal.take_if(|_| step.is_some());
         self.is_unsaved |= step.is_some();

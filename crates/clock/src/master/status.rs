@@ -81,7 +81,7 @@ impl fmt::Display for Stage {
 }
 
 pub fn ask_status(nonce: u64, key: Option<&Key>) -> Vec<u8> {
-    signed::encode(QUESTION, &Question { nonce, used_for: None }, key)
+    signed::encode(QUESTION, &Question { nonce, used_for: None, asker: None }, key)
 }
 
 /// The nonce that is answered, and the status.

@@ -122,7 +122,7 @@ impl Run {
         for node in 0..layout.regions * NODES_PER_REGION {
             let (region, mut oscillator) = (node / NODES_PER_REGION, Oscillator::default());
             oscillator.set_drift(Monotonic::ZERO, run.dice.pick(&[-1_000, 1_000]) * DRIFT_PPM_MAX);
-            let mut client = Client::new(run.clock_options(region), Monotonic::ZERO);
+            let mut client = Client::new(run.clock_options(node), Monotonic::ZERO);
             client.planted = Planted(layout.mistake);
             let (masters, hosts) = (run.masters.of_region(region), run.masters.hosts.len());
             let cut_until = vec![Timestamp::ZERO; hosts];
@@ -142,17 +142,18 @@ impl Run {
         run
     }
 
-    fn clock_options(&mut self, region: usize) -> ClientOptions {
+    fn clock_options(&mut self, node: usize) -> ClientOptions {
+        let region = node / NODES_PER_REGION;
         let sources = vec![SourceOptions::default(); self.masters.of_region(region).len()];
         let Layout { liars, regions, .. } = self.masters.layout;
         let options = ClientOptions::new(sources, liars, POLL, self.dice.seed());
-        ClientOptions { has_far_regions: regions > 1, ..options }
+        ClientOptions { has_far_regions: regions > 1, machine: Some(node as u32), ..options }
     }
 
     /// With a new clock, which asks the masters of the newest cluster file.
     fn restart_node(&mut self, node: usize) {
         let (region, counter) = (self.nodes[node].region, self.counter(node));
-        let mut client = Client::new(self.clock_options(region), counter);
+        let mut client = Client::new(self.clock_options(node), counter);
         client.planted = Planted(self.masters.layout.mistake);
         (self.nodes[node].client, self.nodes[node].masters) =
             (client, self.masters.of_region(region));

@@ -1,7 +1,7 @@
 //! Masters that cannot all hear each other must not begin a second time line, or slide into one.
 
 use meridian_clock::master::Stage;
-use meridian_clock::reminders;
+use meridian_clock::{Fault, Lie, reminders};
 use meridian_time::Reminder;
 
 use super::stories::{Ending, begin_with};
@@ -146,4 +146,22 @@ fn the_time_restarts_without_a_retired_region_whose_masters_take_it_when_they_re
     run.run_for(secs(1))?;
     run.recover_within(secs(12))?;
     run.run_for(secs(10))
+}
+
+/// Master 0's source steps ahead, master 1 lies along, and master 2 serves out of their reach. Node 0's counter jumps along too.
+#[test]
+fn one_nodes_clock_does_not_make_a_master_follow_a_liar() -> Ending {
+    let mut run = begin_with(3, 1, true, None)?;
+    run.cut_off_the_last_honest_master();
+    run.run_for(secs(2))?;
+    run.nodes[0].cut_until[1..].fill(Timestamp::MAX);
+    run.nodes[0].oscillator.jump(millis(200));
+    run.nodes[0].broken_until = Some(run.now() + secs(60));
+    (run.nodes[1].cut_until[2], run.nodes[2].cut_until[0]) = (Timestamp::MAX, Timestamp::MAX);
+    run.step_sources(0..1, millis(200));
+    run.masters.inject(1, Fault::Lie(Lie::Offset(millis(200))));
+    run.run_for(secs(2))?;
+    let offset = run.masters.status(0).unwrap().offset;
+    assert!((offset + millis(200)).abs() < millis(1), "it has left its time line: {offset}");
+    Ok(())
 }

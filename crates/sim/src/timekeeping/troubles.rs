@@ -491,7 +491,7 @@ impl Run {
             Trouble::ReloadNode { node } if self.nodes[node].is_retired => {}
             Trouble::ReloadNode { node } => {
                 let (region, counter) = (self.nodes[node].region, self.counter(node));
-                let options = self.clock_options(region);
+                let options = self.clock_options(node);
                 self.nodes[node].masters = self.masters.of_region(region);
                 self.nodes[node].client.change_sources(options, counter);
             }

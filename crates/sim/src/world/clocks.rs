@@ -79,7 +79,9 @@ impl World {
     }
 
     pub(super) fn new_clock(&mut self, node: NodeId) -> NodeClock {
-        let mut client = Client::new(self.clock_options(), self.counter(node));
+        let machine = Some(self.machine_of(node) as u32);
+        let options = ClientOptions { machine, ..self.clock_options() };
+        let mut client = Client::new(options, self.counter(node));
         client.planted = Planted(self.options.mistake());
         let broken = self.now <= self.machines[self.machine_of(node)].broken_until;
         let taint = if broken { self.fresh_taint() } else { Taint::None };

@@ -29,20 +29,44 @@ fn longest_wait(bank: &mut Bank, length: Span) -> Result<Span, Violation> {
     Ok(longest)
 }
 
-fn frozen_beside_dead_masters(liars: usize, length: Span) -> Result<Bank, Violation> {
-    let mut bank = open(liars)?;
+/// With no third machine, the one other node's clock may be the wrong one.
+fn frozen_beside_dead_masters(
+    liars: usize,
+    length: Span,
+    trusts_disks: bool,
+) -> Result<Bank, Violation> {
+    let mut shape = Shape { liars, ..Shape::default() };
+    shape.limits.trusts_disks = trusts_disks;
+    let mut bank = Bank::open(shape, None)?;
+    bank.kill([2]);
     (1..=liars).for_each(|master| kill_master(&mut bank, master));
     bank.world.run_for(ms(3_000))?;
     bank.world.inject(Fault::FreezeMaster { region: 0, master: 0, length });
+    // The master shares its machine with node 1.
+    bank.world.inject(Fault::Freeze { node: 1, length });
     Ok(bank)
+}
+
+#[test]
+fn the_nodes_clocks_mend_a_master_that_is_frozen_beside_dead_ones() -> Result<(), Violation> {
+    for (liars, length) in [(1, 20), (1, 200), (2, 200), (1, 3_000), (2, 3_000)] {
+        let mut bank = open(liars)?;
+        (1..=liars).for_each(|master| kill_master(&mut bank, master));
+        bank.world.run_for(ms(3_000))?;
+        bank.world.inject(Fault::FreezeMaster { region: 0, master: 0, length: ms(length) });
+        let wait = longest_wait(&mut bank, ms(30_000))?;
+        assert!(wait < ms(length + 1_000), "{liars} dead, frozen for {length} ms: {wait}");
+        bank.world.judge_timing()?;
+    }
+    Ok(())
 }
 
 /// To the frozen one it looks as if its source had stepped, and the rest lied along with that while the dead ones served.
 #[test]
 #[should_panic(expected = "payments stop")]
-fn known_bug_a_master_that_is_frozen_beside_dead_ones_stops_the_time() {
+fn known_bug_a_master_that_is_frozen_beside_dead_ones_and_one_other_machine_stops_the_time() {
     for (liars, length) in [(1, 200), (2, 200), (1, 3_000)] {
-        let mut bank = frozen_beside_dead_masters(liars, ms(length)).unwrap();
+        let mut bank = frozen_beside_dead_masters(liars, ms(length), false).unwrap();
         let wait = longest_wait(&mut bank, ms(30_000)).unwrap();
         assert!(wait < ms(length + 1_000), "{liars} dead, frozen for {length} ms: {wait}");
     }
@@ -51,12 +75,7 @@ fn known_bug_a_master_that_is_frozen_beside_dead_ones_stops_the_time() {
 #[test]
 fn trusted_disks_end_the_stop_after_a_freeze_beside_dead_masters() -> Result<(), Violation> {
     for liars in [1, 2] {
-        let mut shape = Shape { liars, ..Shape::default() };
-        shape.limits.trusts_disks = true;
-        let mut bank = Bank::open(shape, None)?;
-        (1..=liars).for_each(|master| kill_master(&mut bank, master));
-        bank.world.run_for(ms(3_000))?;
-        bank.world.inject(Fault::FreezeMaster { region: 0, master: 0, length: ms(200) });
+        let mut bank = frozen_beside_dead_masters(liars, ms(200), true)?;
         assert!(longest_wait(&mut bank, ms(30_000))? < ms(25_000), "{liars}");
     }
     Ok(())
@@ -66,7 +85,7 @@ fn trusted_disks_end_the_stop_after_a_freeze_beside_dead_masters() -> Result<(),
 #[test]
 fn a_release_ends_the_stop_after_a_freeze_beside_dead_masters() -> Result<(), Violation> {
     for (liars, length) in [(1, 200), (2, 200), (1, 3_000)] {
-        let mut bank = frozen_beside_dead_masters(liars, ms(length))?;
+        let mut bank = frozen_beside_dead_masters(liars, ms(length), false)?;
         bank.world.run_for(ms(20_000))?;
         bank.world.inject(Fault::ReleaseMasters);
         assert!(longest_wait(&mut bank, ms(10_000))? < ms(9_000), "{liars}, {length}");

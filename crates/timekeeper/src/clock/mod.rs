@@ -43,6 +43,8 @@ pub struct ClockOptions {
     pub poll: Span,
     /// See [`ClientOptions::has_far_regions`].
     pub has_far_regions: bool,
+    /// See [`ClientOptions::machine`].
+    pub machine: Option<u32>,
 }
 
 /// One look at the clock.
@@ -107,7 +109,7 @@ impl TimeSource {
 
 impl ClockOptions {
     pub fn new(sources: Vec<TimeSource>, liars: usize, poll: Span) -> Self {
-        Self { sources, liars, poll, has_far_regions: false }
+        Self { sources, liars, poll, has_far_regions: false, machine: None }
     }
 
     pub(crate) fn client(&self) -> io::Result<ClientOptions> {
@@ -115,7 +117,11 @@ impl ClockOptions {
         let sources = sources.map(|TimeSource { name, key, .. }| SourceOptions { name, key });
         let options = ClientOptions::new(sources.collect(), self.liars, self.poll, os::random());
         options.validate().map_err(io::Error::other)?;
-        Ok(ClientOptions { has_far_regions: self.has_far_regions, ..options })
+        Ok(ClientOptions {
+            has_far_regions: self.has_far_regions,
+            machine: self.machine,
+            ..options
+        })
     }
 
     fn strong_quorum(&self) -> usize {
