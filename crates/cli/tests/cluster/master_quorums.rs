@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use meridian_api::pb::CutLinksRequest;
 use meridian_client::{Client, Options};
-use meridian_cluster::{Address, ClusterFile, LOOPBACK, LocalLayout, Master, Source};
-use meridian_fleet::{Goal, Ports, block_on};
+use meridian_cluster::{Address, Change, ClusterFile, LOOPBACK, LocalLayout, Master, Source};
+use meridian_fleet::{Canvass, Goal, Ports, block_on};
 use meridian_time::Timestamp;
 
 use crate::chrony::Chronyds;
@@ -266,7 +266,8 @@ fn with_outdated_separate_masters() -> Hosts {
     let mut cluster = Cluster::create(&layout(4, 3));
     edit(&mut cluster, |file| file.references.clear());
     let hosts = Hosts::start_from(cluster);
-    assert!(hosts.run(OPERATOR, "move-masters").succeeds().contains("node0"));
+    let fourth = Change { start_masters: vec!["node0".into()], ..Change::default() };
+    Canvass::of(&hosts.file(OPERATOR)).unwrap().publish(&fourth).unwrap();
     hosts
 }
 
