@@ -3,9 +3,10 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use meridian_api::pb::CutLinksRequest;
 use meridian_client::{Client, Options};
-use meridian_cluster::{Address, ClusterFile, LOOPBACK, LocalLayout, Master, Source};
-use meridian_fleet::{Goal, Ports, block_on};
+use meridian_cluster::{Address, Change, ClusterFile, LOOPBACK, LocalLayout, Master, Source};
+use meridian_fleet::{Canvass, Goal, Ports, block_on};
 use meridian_time::Timestamp;
 
 use crate::chrony::Chronyds;
@@ -106,6 +107,17 @@ fn healed_waits_until_the_time_can_do_without_another_node() {
 }
 
 #[test]
+fn a_node_that_returns_takes_the_place_of_the_next_master_that_dies() {
+    let mut cluster = healed_but_for_a_master();
+    cluster.run("move-masters").succeeds();
+    cluster.fleet.start("node0").unwrap();
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cluster.fleet.kill("node1").unwrap();
+    cluster.run("move-masters").succeeds();
+    assert_eq!(masters(&mut cluster), ["node0", "node2", "node3", "node4"]);
+}
+
+#[test]
 fn a_successor_that_does_not_hear_its_source_counts_only_once_that_is_mended() {
     let mut cluster = Cluster::create(&layout(3, 0));
     let Some(servers) = Chronyds::start(cluster.folder(), 1, 0) else { return };
@@ -153,17 +165,23 @@ fn the_successor_of_a_dead_separate_master_counts_only_once_it_serves() {
 }
 
 #[test]
-#[should_panic(expected = "the restart has stopped the time")]
-fn known_bug_a_restarted_master_counts_a_listed_successor_that_does_not_run() {
+fn a_restarted_master_or_node_counts_no_listed_successor_that_does_not_run() {
     let (mut cluster, ports) = (settled(&layout(3, 3)), Ports::reserve(2).unwrap());
     cluster.fleet.kill("master2").unwrap();
     let new = Master { machine: "new".into(), ..Master::on("new", 0, LOOPBACK, ports.base) };
     edit(&mut cluster, |file| file.masters.push(new));
     eventually("it waits", || log(&cluster, "master0").contains("too few would serve"));
-    cluster.fleet.kill("master1").unwrap();
-    cluster.fleet.start("master1").unwrap();
+    let restarted = ["master0", "master1", "node0"];
+    restarted.iter().for_each(|it| cluster.fleet.kill(it).unwrap());
+    restarted.iter().for_each(|it| cluster.fleet.start(it).unwrap());
     sleep(OUTAGE);
     assert!(tells_the_time(cluster.fleet.cluster(), 0), "the restart has stopped the time");
+    cluster.fleet.start("new").unwrap();
+    for name in restarted {
+        eventually("it follows", || {
+            log(&cluster, name).contains("following the changed cluster file")
+        });
+    }
 }
 
 #[test]
@@ -231,30 +249,74 @@ fn the_time_restarts_without_the_separate_masters_of_a_retired_region() {
 }
 
 #[test]
-#[should_panic(expected = "they wait for the retired region")]
-fn known_bug_masters_on_other_hosts_do_not_hear_that_a_region_is_retired() {
+fn masters_on_other_hosts_hear_from_their_nodes_that_a_region_is_retired() {
     let mut hosts = Hosts::start_from(with_a_second_region());
     let said = hosts.run(OPERATOR, "drain node1 node3 node5").succeeds();
-    assert!(said.contains("Keep these machines on") && said.contains("master3"), "{said}");
+    assert!(!said.contains("Keep these machines on"), "{said}");
+    eventually("its own masters stop serving", || {
+        let answers = meridian_timekeeper::cluster::ask_masters(hosts.cluster.fleet.cluster());
+        answers.unwrap()["master3"].stage == meridian_timekeeper::Stage::Retired
+    });
+    hosts.run(OPERATOR, "set retired_region=0").fails(2, "`meridian drain` retires a region");
     assert_time_restarts(&mut hosts.cluster);
 }
 
-/// Each host's file has an address that nobody listens on for every node but its neighbours.
+/// Three separate masters have no sources, so node0 has come to run a fourth. Only the nodes know that.
+fn with_outdated_separate_masters() -> Hosts {
+    let mut cluster = Cluster::create(&layout(4, 3));
+    edit(&mut cluster, |file| file.references.clear());
+    let hosts = Hosts::start_from(cluster);
+    let fourth = Change { start_masters: vec!["node0".into()], ..Change::default() };
+    Canvass::of(&hosts.file(OPERATOR)).unwrap().publish(&fourth).unwrap();
+    hosts
+}
+
+fn update_separate_masters(hosts: &Hosts) {
+    let newest = hosts.file(OPERATOR);
+    hosts.cluster.fleet.cluster().extended_by(&newest).unwrap().save().unwrap();
+    hosts.run(OPERATOR, "status --wait whole").succeeds();
+}
+
 #[test]
-#[should_panic(expected = "a ring has no time")]
-fn known_bug_six_nodes_in_a_ring_have_no_time() {
+fn whole_waits_until_separate_masters_count_the_same_masters_as_the_nodes() {
+    let hosts = with_outdated_separate_masters();
+    let waited = hosts.run(OPERATOR, "status --wait whole --timeout-s 2");
+    assert!(waited.said().contains("goes by another list"), "{}", waited.said());
+    update_separate_masters(&hosts);
+}
+
+#[test]
+#[should_panic(expected = "one lost master has stopped the time")]
+fn known_bug_separate_masters_do_not_hear_that_a_nodes_master_has_moved() {
+    let mut hosts = with_outdated_separate_masters();
+    update_separate_masters(&hosts);
+    hosts.run(OPERATOR, "drain node0").succeeds();
+    hosts.cluster.fleet.kill("master2").unwrap();
+    sleep(OUTAGE);
+    assert!(tells_the_time(&hosts.file(OPERATOR), 1), "one lost master has stopped the time");
+}
+
+/// Each host's file has an address that nobody listens on for every node but its neighbours. The links that it has to those are cut.
+#[test]
+fn six_nodes_in_a_ring_keep_the_time() {
     let mut hosts = Hosts::start(&layout(6, 0));
     let unused = Ports::reserve(6).unwrap();
     for me in 0..6 {
         let name = format!("node{me}");
         let mut file = hosts.file(&name);
-        for far in (2..5).map(|it| (me + it) % 6) {
+        let far = Vec::from_iter((2..5).map(|it| (me + it) % 6));
+        let drop_to = Vec::from_iter(far.iter().map(|&it| u32::from(it)));
+        let cut = CutLinksRequest { drop_from: drop_to.clone(), drop_to, ..Default::default() };
+        block_on(hosts.client(OPERATOR).cut_links(me, cut)).unwrap();
+        for far in far {
             file.nodes[usize::from(far)].peer = Address::new(LOOPBACK, unused.base + far);
         }
         hosts.give(&name, &file);
     }
     sleep(OUTAGE);
-    assert!(tells_the_time(&hosts.file(OPERATOR), 0), "a ring has no time");
+    for node in 0..6 {
+        assert!(tells_the_time(&hosts.file(OPERATOR), node), "node{node} has no time");
+    }
 }
 
 #[test]

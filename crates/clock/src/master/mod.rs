@@ -18,6 +18,7 @@ mod lags;
 mod line;
 mod mending;
 mod peers;
+mod retired;
 mod saved;
 mod series;
 mod setting;
@@ -47,7 +48,7 @@ pub use saved::Saved;
 use setting::Proposal;
 use source::Source;
 pub use source::UNSEEN_MAX;
-pub use status::{Stage, Status, ask_status, decode_status};
+pub use status::{Stage, Status, ask_status, decode_status, digest};
 
 /// How far the ceiling is raised above the clock.
 pub const AHEAD: Span = Span::from_secs(3);
@@ -143,6 +144,10 @@ pub struct Master {
     started: Monotonic,
     ticked: Monotonic,
     hurries_until: Monotonic,
+    /// By machine: a node's last reading, if that was ahead of our clock.
+    nodes_ahead: std::collections::BTreeMap<u32, Estimate>,
+    /// When its source last began to step, and its offset until then.
+    before_step: Option<(Monotonic, Span)>,
     faults: Faults,
     counts: Counts,
     revoked_askers: Vec<u32>,
@@ -160,12 +165,15 @@ impl Master {
     pub fn new(mut options: MasterOptions, saved: Option<Saved>, now: Monotonic) -> Self {
         assert_eq!(options.validate(), Ok(()));
         let Saved { ceiling, host, restarted, offset, lags, running } = saved.unwrap_or_default();
+        let (spread, doubt) =
+            running.as_ref().map(|it| (it.source.spread(), it.source.doubt)).unwrap_or_default();
         let running = running.filter(|it| it.boot == options.boot);
         let running =
             running.and_then(|it| Some(Running { line: it.line.resumed(now, ceiling)?, ..it }));
         let must_wait = running.is_none() && ceiling != Timestamp::ZERO;
         let mut source = Source::default();
-        source.set_offset(offset, Default::default());
+        source.set_offset(offset, spread);
+        source.doubt = doubt;
         source.lags = lags;
         let (line, is_witness) =
             (running.as_ref().map(|it| it.line), running.as_ref().is_some_and(|it| it.is_witness));
@@ -193,6 +201,8 @@ impl Master {
             started: now,
             ticked: now,
             hurries_until: now + AHEAD,
+            nodes_ahead: Default::default(),
+            before_step: None,
             faults: Faults::default(),
             counts: Counts::default(),
             revoked_askers: Vec::new(),
@@ -246,6 +256,7 @@ impl Master {
 
         let regions = self.regions(now);
         match self.live_line(now) {
+            _ if self.is_retired(&regions[1..]) => self.retire(now),
             Some(line) => self.steer(line, &regions, elapsed.clamp(Span::ZERO, AHEAD), now),
             None => self.seek_time(&regions, system_time, now),
         }
@@ -281,6 +292,9 @@ impl Master {
         }
         let (clock, offset) = (self.line.and_then(|it| it.read(now)), self.source.offset);
         let step = self.source.hear(Estimate { at: now, interval, ..sample }, clock);
+        if step.is_some() {
+            self.note_step(offset, now);
+        }
         // A proposal from before the step would undo its booking.
         self.proposal.take_if(|_| step.is_some());
         self.is_unsaved |= step.is_some();

@@ -24,6 +24,13 @@ pub struct Status {
     /// Whether it has lately heard its source.
     pub has_source: bool,
     pub ceiling: Timestamp,
+    /// The [`digest`] of those that it counts in its region.
+    pub masters: u32,
+}
+
+/// Of a set of masters, by their names.
+pub fn digest<'a>(names: impl Iterator<Item = &'a str>) -> u32 {
+    names.fold(0, |all, it| all.wrapping_add(crc32fast::hash(it.as_bytes())))
 }
 
 #[derive(
@@ -49,12 +56,14 @@ pub enum Stage {
     WaitsForRegion {
         region: u16,
     },
+    Retired,
 }
 
 impl fmt::Display for Stage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Serving => f.write_str("serves"),
+            Self::Retired => f.write_str("is not needed, since its region is retired"),
             Self::Saving => f.write_str("waits for its disk"),
             Self::NoSource => f.write_str("waits for its source"),
             Self::SourcesStep => f.write_str("waits for a step to reach all sources"),
@@ -72,7 +81,7 @@ impl fmt::Display for Stage {
 }
 
 pub fn ask_status(nonce: u64, key: Option<&Key>) -> Vec<u8> {
-    signed::encode(QUESTION, &Question { nonce, used_for: None }, key)
+    signed::encode(QUESTION, &Question { nonce, used_for: None, asker: None }, key)
 }
 
 /// The nonce that is answered, and the status.

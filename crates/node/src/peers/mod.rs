@@ -45,6 +45,7 @@ pub use handshake::Credentials;
 use handshake::HANDSHAKE_TIMEOUT;
 use link::Link;
 pub use link::{GAP_MIN, Haste};
+pub use wire::TIME;
 use wire::{Frame, Purpose, ROUTER};
 
 /// What the cluster file says of another node.
@@ -245,6 +246,14 @@ impl Transport {
             };
             (taken..alike.len()).for_each(|_| self.count_drop(false));
         }
+    }
+
+    /// It goes at once, unless that would take a new link past the hubs.
+    pub fn send_time(self: &Arc<Self>, node: NodeId, frame: Vec<u8>) {
+        let has_no_hubs = |peer: &Peer| peer.relays == Relays::default();
+        let direct = self.peers.load().get(usize::from(node)).is_some_and(has_no_hubs);
+        let (to, haste) = (Endpoint { node, lane: TIME }, Haste { hurries: true, may_wait: false });
+        self.send(TIME, &mut [Outgoing { to, frame, direct, haste }]);
     }
 
     /// Queues frames of ours that all go the same `way` to `node`. Returns how many were not dropped.
