@@ -27,7 +27,7 @@ The weight need only be right within a factor of two or so, since windows follow
 | JSON batches on 200 connections to each node | tasks in the order of their waking | 39,757 | 3,981 |
 | | **tokens share the thread by time** | 0 | 171 |
 
-At 10,000 a second it missed nothing beside plain transfers of 2 to 1,000 legs, holds of 2 to 1,000, metadata, captures, reads of 2 to 5,000 wallets, reads of the past, openings by number and by name, or unary calls on 2,000 connections.
+At 10,000 a second it missed nothing beside plain transfers of 2 to 1,000 legs, holds of 2 to 1,000, metadata, captures, reads of 2 to 5,000 wallets, reads of the past, openings by number and by name, statements, or unary calls on 2,000 connections. Those were single runs, on successive builds. Holds of 16 legs took one more change, which is among the wrong guesses, and then missed nothing in four runs of four.
 
 ## What we did not take
 - **Refusing a JSON batch before it is translated.** Its cost is known only afterwards, and a bound on the bytes under way has no good size. One that protects a node of one core halves the rate across regions, and beside a stopped group each batch keeps its place for 5 s. Sharing the thread by measured time needs no estimate, and covers every other call too. Its price is that a flood still uses the CPU that nobody else wants.
@@ -41,6 +41,8 @@ At 10,000 a second it missed nothing beside plain transfers of 2 to 1,000 legs, 
 - We took the resends after a power cut for the overload. They were a sign of it: the lanes were half idle, and their room was full of transfers that could not end.
 - We took a token's present share for enough. A flood that rests after each refusal holds little between its bursts, and a light token was then shed with a hint of seconds: one payment waited 6.9 s. A token's peak now counts for about a second.
 - We gave four legs a weight of two. That halved the room for a backlog of exchanges, and the p99 of `a_dealer_gets_over_a_backlog_at_six_times_the_rate` went from 32 to 54 ms.
+- We took turns in each leader's queue for fairness between tokens. But where all leaders are slower than the target, the lane's free room is dealt out among the queues. A token that sent a fifth of its payments to one merchant got half of an eighteenth, and missed 8,000 to 17,000 requests beside holds of 16 legs in four runs of six. It may now start as much as the heaviest token has under way.
+- We let a transfer that waits for a leader do nothing. But its resends had been what kept the search for that leader going, and one seed of a ring of cut links waited 1.3 s. It now looks for the leader itself.
 
 ## What is still poor
 - The light token's median is about 100 ms beside a flood, where it is 7 ms alone. The flood keeps 4,096 of weight under way in each lane, and leaders take work in the order of its arrival.

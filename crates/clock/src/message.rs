@@ -10,6 +10,8 @@ pub(crate) struct Question {
     pub nonce: u64,
     /// A node says for how long it will go by the answer's cover. Without that, a report is wanted.
     pub used_for: Option<Span>,
+    /// A node's machine, and what its clock read as the question left.
+    pub asker: Option<(u32, Interval)>,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -66,6 +68,8 @@ pub(crate) struct Report {
     pub witness: Option<Witness>,
     /// The time at which it would restart.
     pub wish: Option<Interval>,
+    /// Those that it leaves out, with a bit for each.
+    pub retired_regions: u64,
 }
 
 /// A clock that has run ever since it served.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_clock::Fault;
-use meridian_clock::master::{Stage, Status, ask_status, decode_status};
+use meridian_clock::master::{Stage, Status, ask_status, decode_status, digest};
 use meridian_clock::ntp::Key;
 use meridian_clock::protection::{Inquiry, Protection};
 use meridian_cluster::{Address, ClusterFile, Master, Role, Source};
@@ -41,6 +41,7 @@ pub fn start_master(
     name: &str,
     insecure: bool,
 ) -> Result<(RunningMaster, Option<FaultPort>)> {
+    let cluster = &with_masters_followed(cluster, name, cluster.master(name)?.region);
     let master = cluster.master(name)?;
     ensure!(!master.is_in_node, "{name} runs its master itself: start it with `meridian node`");
     cluster.check_time_is_migrated(name)?;
@@ -51,8 +52,23 @@ pub fn start_master(
         epoch: cluster.epoch_path(name),
     };
     let running = RunningMaster::start(cluster, master, &files, insecure)?;
+    note_masters_followed(cluster, name);
     let (control, server) = (master.control.as_ref(), running.server.clone());
     Ok((running, fault_port(cluster, name, control, master.bind, insecure, server)?))
+}
+
+/// What the process called `name` is to start by. It then follows the file like one that has kept running.
+pub fn with_masters_followed(cluster: &ClusterFile, name: &str, region: u16) -> ClusterFile {
+    cluster.with_masters_followed(name, region, |file, master| {
+        Keys::of(file, Some(name)).is_ok_and(|it| it.towards(&master.name).is_ok())
+    })
+}
+
+/// A folder that is full or read-only stops no process.
+pub(crate) fn note_masters_followed(cluster: &ClusterFile, name: &str) {
+    if let Err(error) = cluster.note_masters_followed(name) {
+        tracing::warn!(%error, "a restart will count the masters of the cluster file at once");
+    }
 }
 
 impl RunningMaster {
@@ -108,20 +124,30 @@ pub(crate) fn master_options(cluster: &ClusterFile, master: &Master) -> Result<M
         None if cluster.references.is_empty() => Upstream::Nothing,
         None => Upstream::References(references(cluster, &keys)?),
     };
-    // One that shares its machine with an earlier one is asked by nobody, and stands in for that one in its own list.
-    let asked = (0..cluster.region_count()).flat_map(|region| cluster.masters_to_ask(region));
-    let is_mate = |it: &Master| (it.region, &it.machine) == (master.region, &master.machine);
-    let all: Vec<_> = asked.map(|it| if is_mate(it) { master } else { it }).collect();
+    let all = counted_by(cluster, master);
     let peer = |it: &&Master| Ok((it.region, source(&keys, &it.name, &it.address)?));
     Ok(MasterOptions {
         masters: all.iter().map(peer).collect::<Result<_>>()?,
-        me: all.iter().position(|it| is_mate(it)).expect("some master of its machine is asked"),
+        me: all.iter().position(|&it| it == master).expect("some master of its machine is asked"),
         liars: cluster.settings.liars as usize,
         upstream,
         floor: cluster.time_floor(),
         trusts_disks: cluster.settings.trust_disks,
         revoked_askers: cluster.revoked_key_ids(&master.name),
     })
+}
+
+/// One that shares its machine with an earlier one is asked by nobody, and stands in for that one in its own list.
+fn counted_by<'a>(cluster: &'a ClusterFile, master: &'a Master) -> Vec<&'a Master> {
+    let asked = (0..cluster.region_count()).flat_map(|region| cluster.masters_to_ask(region));
+    let is_mate = |it: &Master| (it.region, &it.machine) == (master.region, &master.machine);
+    asked.map(|it| if is_mate(it) { master } else { it }).collect()
+}
+
+/// Whether a master that gave this answer counts the same masters in its region as this file does.
+pub fn counts_the_same(cluster: &ClusterFile, master: &Master, answer: &Status) -> bool {
+    let ours = counted_by(cluster, master).into_iter().filter(|it| it.region == master.region);
+    digest(ours.map(|it| &*it.name)) == answer.masters
 }
 
 struct FileWatch {
@@ -154,6 +180,7 @@ impl FileWatch {
         if server.change(master_options(&next, master)?)? {
             tracing::info!("following the changed cluster file");
         }
+        note_masters_followed(&next, &self.name);
         self.followed = next;
         Ok(())
     }
@@ -180,9 +207,13 @@ pub(crate) fn check_keeps_the_time(
     let answers = ask_each(longer, asked, ask_status, decode_status)?;
     let serves = |it: &Master| answers.get(&*it.name).is_some_and(|it| it.stage == Stage::Serving);
     let silent = next.masters_to_ask(region).filter(|it| !serves(it)).map(|it| &*it.name);
+    // While all are starting, none serves yet. A new one that does not run would then keep it so.
+    let runs = |it: &Master| answers.contains_key(&*it.name);
+    let can_start = next.spare_masters(region, runs).is_some()
+        || after.difference(&before).all(|it| answers.contains_key(it.as_str()));
     ensure!(
         next.spare_masters(region, serves).is_some()
-            || current.spare_masters(region, serves).is_none(),
+            || current.spare_masters(region, serves).is_none() && can_start,
         "too few would serve. It is followed once {} does",
         Vec::from_iter(silent).join(" or ")
     );
@@ -329,7 +360,13 @@ pub fn clock_options(
     let poll = Span::from_millis(cluster.settings.clock_poll_ms.into());
     let options =
         ClockOptions::new(sources.collect::<Result<_>>()?, cluster.settings.liars as usize, poll);
-    Ok(ClockOptions { has_far_regions: cluster.far_regions_since().is_some(), ..options })
+    // A machine goes by the number of its first node, which no epoch changes.
+    let node = asker.and_then(|it| cluster.node(it).ok());
+    let machine =
+        node.and_then(|it| cluster.nodes.iter().position(|first| first.machine == it.1.machine));
+    let (has_far_regions, machine) =
+        (cluster.far_regions_since().is_some(), machine.map(|it| it as u32));
+    Ok(ClockOptions { has_far_regions, machine, ..options })
 }
 
 fn references(cluster: &ClusterFile, keys: &Keys) -> Result<Vec<TimeSource>> {

@@ -5,12 +5,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
 use meridian_clock::Fault;
-use meridian_cluster::ClusterFile;
+use meridian_cluster::{ClusterFile, REGIONS_MAX};
+use meridian_time::Reminder;
 
 use crate::cluster::{
     RunningMaster, check_keeps_the_time, clock_options, fault_port, master_options,
+    note_masters_followed,
 };
-use crate::{Clock, FaultPort, FaultTarget, MasterFiles};
+use crate::{Clock, Detours, FaultPort, FaultTarget, MasterFiles};
 
 /// It all stops when this is dropped.
 pub struct NodeTime {
@@ -19,6 +21,7 @@ pub struct NodeTime {
     folder: PathBuf,
     insecure: bool,
     machine: Machine,
+    detours: Arc<Detours>,
     _fault_port: Option<FaultPort>,
 }
 
@@ -35,16 +38,29 @@ impl NodeTime {
         let (_, node) = cluster.node(name)?;
         cluster.check_time_is_migrated(name)?;
         let clock = Clock::start(clock_options(cluster, node.region, Some(name))?)?;
+        let detours = Arc::<Detours>::default();
+        clock.use_detours(detours.clone());
         let machine = Machine { clock, master: Arc::default() };
         let _fault_port =
             fault_port(cluster, name, Some(&node.control), node.bind, insecure, machine.clone())?;
-        let time =
-            Self { name: name.into(), folder: folder.into(), insecure, machine, _fault_port };
+        let time = Self {
+            name: name.into(),
+            folder: folder.into(),
+            insecure,
+            machine,
+            detours,
+            _fault_port,
+        };
+        note_masters_followed(cluster, name);
         time.place_master(cluster).map(|()| time)
     }
 
     pub fn clock(&self) -> &Clock {
         &self.machine.clock
+    }
+
+    pub fn detours(&self) -> &Arc<Detours> {
+        &self.detours
     }
 
     /// Goes on from one cluster file to the next. It blocks while names are looked up.
@@ -63,6 +79,9 @@ impl NodeTime {
             self.clock().change_sources(clock_options(next, region, Some(&self.name))?)?;
             tracing::info!("asking the changed time masters");
         }
+        if current.listed_masters().ne(next.listed_masters()) {
+            note_masters_followed(next, &self.name);
+        }
         // A node must not fall behind the cluster's epochs for the sake of a master that the others can do without.
         if let Err(error) = self.place_master(next) {
             tracing::error!("this node's time master does not follow the cluster file: {error:#}");
@@ -71,6 +90,8 @@ impl NodeTime {
     }
 
     fn place_master(&self, cluster: &ClusterFile) -> Result<()> {
+        self.detours.follow(cluster, &self.name);
+        self.clock().remind_first_of(retired_regions(cluster));
         let cluster = &cluster.counting_learners(|it| it == self.name);
         let mut running = self.machine.master();
         match (cluster.master(&self.name).ok(), &*running) {
@@ -86,12 +107,25 @@ impl NodeTime {
                     counts: cluster.counts_path(&self.name),
                     epoch: self.folder.join("master.epoch"),
                 };
-                *running = Some(RunningMaster::start(cluster, master, &files, self.insecure)?);
+                let started = RunningMaster::start(cluster, master, &files, self.insecure)?;
+                running.insert(started).server.use_detours(self.detours.clone());
                 tracing::info!("this node runs a time master");
             }
         }
         Ok(())
     }
+}
+
+/// For separate masters, which take no epochs.
+fn retired_regions(cluster: &ClusterFile) -> Vec<Reminder> {
+    const SUBJECTS: std::ops::Range<u32> = Reminder::RETIRED_REGIONS;
+    const _: () = assert!(SUBJECTS.start + REGIONS_MAX as u32 <= SUBJECTS.end);
+    let reminder = |region: u16| Reminder {
+        id: Reminder::id(&cluster.id, SUBJECTS.start + u32::from(region)),
+        count: cluster.epoch.into(),
+        round: 0,
+    };
+    cluster.retired_regions().into_iter().map(reminder).collect()
 }
 
 impl Machine {

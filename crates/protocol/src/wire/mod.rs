@@ -73,6 +73,10 @@ pub struct Time {
     pub earliest: Timestamp,
     /// The sender knows that two machines have proved this past.
     pub proved: Timestamp,
+    /// The sender's clock has fallen back against its counter, so it bears out no other that has.
+    /// It travels among the header's flags.
+    #[borsh(skip)]
+    pub is_set_back: bool,
 }
 
 /// For timing the round trip: see `RoundTrips`. Each is in wrapping milliseconds of one lane's time.

@@ -97,6 +97,30 @@ fn known_bug_a_master_without_its_source_keeps_the_offset_of_two_others() {
     assert!(run.offset().abs() < millis(1), "the offset stays at {}", run.offset());
 }
 
+/// Both sources hold true time, at opposite ends. Either master may be the liar, so a node must allow for all of both.
+#[test]
+#[should_panic(expected = "time has not come back")]
+fn known_bug_two_wide_sources_that_barely_meet_give_no_time() {
+    let mut run = begin_with(3, 1, true, None).unwrap();
+    run.masters.stop(2);
+    run.masters.hosts[0].source.reach = (millis(15), Span::ZERO);
+    run.masters.hosts[1].source.reach = (Span::ZERO, millis(15));
+    run.run_for(secs(120)).unwrap();
+    run.recover_within(secs(30)).unwrap();
+}
+
+/// Only the region that is down could say which steps its sources have taken meanwhile.
+#[test]
+#[should_panic(expected = "it waits for the region that is down")]
+fn known_bug_a_region_that_was_long_without_its_sources_needs_another() {
+    let mut run = begin_with(3, 2, true, None).unwrap();
+    let returns = run.now() + secs(300);
+    run.masters.hosts[3..6].iter_mut().for_each(|it| it.source.lost_until = returns);
+    (0..3).for_each(|it| run.masters.stop(it));
+    run.run_for(secs(360)).unwrap();
+    assert!(run.read(NODES_PER_REGION).is_some(), "it waits for the region that is down");
+}
+
 #[test]
 fn time_resumes_once_all_masters_stop_lying() -> Ending {
     for (masters, regions, by) in [(3, 1, -416), (5, 1, -7_000), (4, 1, 416), (3, 3, -416)] {
@@ -145,12 +169,30 @@ fn settling_narrows_the_covers_beside_a_dead_master() -> Ending {
     Ok(())
 }
 
-/// To the master that rebooted, master 0 may be the honest one, and master 2 a liar that hides a step.
+/// One master reboots, or two in turn, or all but the one with that source at once.
+#[test]
+fn a_reboot_does_not_spread_the_doubts_of_one_flapping_source() -> Ending {
+    let turns: [&[&[usize]]; 4] = [&[&[1]], &[&[1], &[2]], &[&[1, 2]], &[&[0], &[1]]];
+    for (masters, turns) in [3, 4].into_iter().flat_map(|it| turns.map(|turns| (it, turns))) {
+        let mut run = begin_with(masters, 3, true, None)?;
+        run.flap_sources(0..1)?;
+        for &hosts in turns {
+            run.reboot(hosts.iter().copied());
+            run.run_for(secs(60))?;
+        }
+        let cover = run.widest_cover();
+        assert!(cover < millis(15), "the covers stay {cover} wide after {turns:?} of {masters}");
+    }
+    Ok(())
+}
+
+/// To master 1, master 0 may be the honest one, and master 2 a liar that hides a step.
 #[test]
 #[should_panic(expected = "the covers stay")]
-fn known_bug_a_reboot_spreads_the_doubts_of_one_flapping_source() {
+fn known_bug_a_master_on_an_empty_disk_takes_the_doubts_of_one_flapping_source() {
     let mut run = begin_with(3, 3, true, None).unwrap();
     run.flap_sources(0..1).unwrap();
+    run.masters.hosts[1].files = Default::default();
     run.reboot([1]);
     run.run_for(secs(60)).unwrap();
     assert!(run.widest_cover() < millis(15), "the covers stay {} wide", run.widest_cover());

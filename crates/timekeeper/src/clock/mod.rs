@@ -14,11 +14,12 @@ use std::time::{Duration, Instant};
 
 use meridian_clock::client::{Client, ClientOptions, Diagnostics, SourceOptions};
 use meridian_clock::ntp::Key;
-use meridian_clock::{Fault, Oscillator};
+use meridian_clock::{Fault, Oscillator, Quorums};
 use meridian_cluster::Address;
 use meridian_time::{ClockRefusal, Interval, Monotonic, Reminder, Span, Timestamp};
 
 use crate::FaultTarget;
+use crate::detour::{Detours, Silences};
 use crate::os::counter::raw_counter;
 use crate::os::socket::StampedSocket;
 use crate::os::worker::Worker;
@@ -42,6 +43,8 @@ pub struct ClockOptions {
     pub poll: Span,
     /// See [`ClientOptions::has_far_regions`].
     pub has_far_regions: bool,
+    /// See [`ClientOptions::machine`].
+    pub machine: Option<u32>,
 }
 
 /// One look at the clock.
@@ -89,6 +92,12 @@ struct State {
     addresses: Vec<Option<SocketAddr>>,
     /// For new sources, until the sync thread takes it. The old one may not reach them.
     next_socket: Option<StampedSocket>,
+    /// They go ahead of those that the [`Reminding`] gives.
+    first_reminders: Vec<Reminder>,
+    detours: Option<Arc<Detours>>,
+    silences: Silences,
+    /// While so many sources answer over UDP, no other is sought by a detour.
+    strong_quorum: usize,
 }
 
 impl TimeSource {
@@ -100,7 +109,7 @@ impl TimeSource {
 
 impl ClockOptions {
     pub fn new(sources: Vec<TimeSource>, liars: usize, poll: Span) -> Self {
-        Self { sources, liars, poll, has_far_regions: false }
+        Self { sources, liars, poll, has_far_regions: false, machine: None }
     }
 
     pub(crate) fn client(&self) -> io::Result<ClientOptions> {
@@ -108,7 +117,15 @@ impl ClockOptions {
         let sources = sources.map(|TimeSource { name, key, .. }| SourceOptions { name, key });
         let options = ClientOptions::new(sources.collect(), self.liars, self.poll, os::random());
         options.validate().map_err(io::Error::other)?;
-        Ok(ClientOptions { has_far_regions: self.has_far_regions, ..options })
+        Ok(ClientOptions {
+            has_far_regions: self.has_far_regions,
+            machine: self.machine,
+            ..options
+        })
+    }
+
+    fn strong_quorum(&self) -> usize {
+        Quorums::new(self.sources.len(), self.liars).strong
     }
 
     pub(crate) fn resolve(&self) -> Vec<Option<SocketAddr>> {
@@ -140,6 +157,10 @@ impl Clock {
         let state = State {
             oscillator: Oscillator::default(),
             client,
+            first_reminders: Vec::new(),
+            detours: None,
+            silences: Silences::new(options.sources.len()),
+            strong_quorum: options.strong_quorum(),
             sources: options.sources,
             addresses,
             next_socket: None,
@@ -165,12 +186,24 @@ impl Clock {
         let mut state = self.shared.lock();
         let now = state.counter();
         state.client.change_sources(client, now);
+        (state.silences, state.strong_quorum) =
+            (Silences::new(addresses.len()), options.strong_quorum());
         (state.sources, state.addresses) = (options.sources, addresses);
         state.next_socket = Some(socket);
         self.shared.publish(&state);
         drop(state);
         self.syncer.wake();
         Ok(())
+    }
+
+    /// They replace the last ones, and their answers are of no interest.
+    pub(crate) fn remind_first_of(&self, reminders: Vec<Reminder>) {
+        self.shared.lock().first_reminders = reminders;
+    }
+
+    pub(crate) fn use_detours(&self, detours: Arc<Detours>) {
+        detours.for_clock.wake_by(self.syncer.bell());
+        self.shared.lock().detours = Some(detours);
     }
 
     /// Takes no lock and makes no system call. Never keep the result across a wait.
