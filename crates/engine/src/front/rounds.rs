@@ -1,4 +1,5 @@
 //! A front asks the followers of a far leader to confirm its term, as it starts strong reads for that leader.
+//! If the reads must first wait for a far witness, it does so for near leaders too.
 //!
 //! The leader counts their answers, and asks them itself if those fail to come. So nothing here waits or is repeated.
 
@@ -14,8 +15,7 @@ use crate::lane::Lane;
 pub struct Rounds(FxHashMap<GroupId, (u64, FrontRound)>);
 
 impl Rounds {
-    /// The round for a strong read that is about to be sent to `leader`. It must begin after the read
-    /// did, so only the reads of one turn share it.
+    /// The round for a strong read that is about to be sent to `leader`. A near one is as quick with its own.
     #[inline]
     pub fn join(
         &mut self,
@@ -23,9 +23,19 @@ impl Rounds {
         (call, group): (CallId, GroupId),
         leader: Endpoint,
     ) -> Option<FrontRound> {
+        let is_far = !lane.turn.is_in_our_region(leader.node);
+        is_far.then(|| self.join_wherever(lane, (call, group), leader))?
+    }
+
+    /// It must begin after the read did, so only the reads of one turn share it.
+    pub fn join_wherever(
+        &mut self,
+        lane: &mut Lane,
+        (call, group): (CallId, GroupId),
+        leader: Endpoint,
+    ) -> Option<FrontRound> {
         // Where queues are longer than the trip, more messages would cost more time than they save.
-        if lane.turn.is_in_our_region(leader.node)
-            || lane.peers.is_backed_up(&lane.turn, leader)
+        if lane.peers.is_backed_up(&lane.turn, leader)
             || lane.peers.is_laggard(&lane.turn, leader, meridian_time::Span::ZERO)
         {
             return None;

@@ -156,6 +156,12 @@ impl Witnesses {
         }
     }
 
+    /// Whether the next to be asked is in another region.
+    #[inline]
+    pub fn is_far(&self, lane: &Lane) -> bool {
+        !lane.turn.is_in_our_region(self.favourite.node)
+    }
+
     pub fn enqueue(&mut self, call: CallId) {
         self.waiting.push_back((self.round + 1, call));
     }

@@ -3,7 +3,7 @@
 //! The leader asks the other voters in numbered *rounds*. A follower that would acknowledge an entry tells its term at
 //! once, from memory. So a round that a majority has answered in our term began before any successor was elected.
 //!
-//! A front in another region begins a round itself, as it sends its reads. The followers answer to the leader all the
+//! A front in another region begins a round itself, as it starts its reads. The followers answer to the leader all the
 //! same, and the answer from the front's own region arrives with the reads. That saves them a round trip.
 //!
 //! The library's own ReadIndex rides on heartbeats, whose answers wait for the follower's disk. Nor can it take back

@@ -20,8 +20,12 @@ struct Regions {
 
 impl Regions {
     fn apart(round_trip_ms: i64) -> Result<Self, Violation> {
+        Self::of_nodes(12, round_trip_ms)
+    }
+
+    fn of_nodes(nodes: u16, round_trip_ms: i64) -> Result<Self, Violation> {
         let wan_delay = Span::from_millis(round_trip_ms / 2);
-        let shape = Shape { regions: 3, nodes: 12, groups: 12, wan_delay, ..Shape::default() };
+        let shape = Shape { regions: 3, nodes, groups: 12, wan_delay, ..Shape::default() };
         let world = World::new(Shape { real_store: false, ..shape }, 1, Options::default());
         let mut regions = Self { world, round_trip: wan_delay * 2, is_busy: false };
         regions.world.run_for(Span::from_secs(20))?;
@@ -131,6 +135,16 @@ fn a_leased_read_of_a_quiet_wallet_at_home_leaves_no_region() -> Result<(), Viol
     let slowest = Regions::apart(60)?.slowest(&[READER], ReadAt::Leased)?;
     assert!(slowest < 15, "{slowest}%");
     Ok(())
+}
+
+/// Its witness and its leader's followers are both in other regions, and are asked at the same time.
+#[test]
+fn with_one_node_in_each_region_a_strong_read_at_home_takes_one_round_trip() -> Result<(), Violation>
+{
+    let mut regions = Regions::of_nodes(3, 60)?;
+    let slowest = regions.slowest(&[READER], ReadAt::Strong)?;
+    assert!(slowest < 125, "{slowest}%");
+    regions.world.judge()
 }
 
 /// A node waits 900 ms for it.

@@ -16,6 +16,7 @@ use meridian_time::{Monotonic, Timestamp};
 
 use super::asking::{is_unanswered_for_too_long, put_off};
 use super::leaving::{reply, wait_ends};
+use super::rounds::Rounds;
 use super::slots::Slots;
 use super::stamping::refusal_of_stamp;
 use super::sweep::{Life, overdue};
@@ -138,10 +139,11 @@ impl Front {
 
     /// The followers' answers are on their way while the batch waits for its stamp.
     fn begin_rounds(&mut self, lane: &mut Lane, id: CallId) {
+        let join = if self.witnesses.is_far(lane) { Rounds::join_wherever } else { Rounds::join };
         for slice in &mut self.reads.batches.get(id).expect("it was just inserted").slices {
             let group = slice.part.group;
             let leader = lane.peers.routes.leader(group);
-            slice.round = leader.and_then(|it| self.rounds.join(lane, (id, group), it));
+            slice.round = leader.and_then(|it| join(&mut self.rounds, lane, (id, group), it));
         }
     }
 
