@@ -27,6 +27,10 @@ But those transfers are the leader's own, and nobody hears of one before it is p
 
 **Blocked wallets.** A slice tried all its blocked wallets whenever any claim in the group ended, or any front's round was answered. That was 4.3 tries for each transfer at the full shape. A filter of 1,024 bits now says on which wallets a claim has ended, which leaves 0.8.
 A wallet in a slice also no longer waits for the third region's answer if its claims end first.
+Our first version forgot that answer for a wallet that left its slice, which cost it half a round trip. The test missed it, since the filter had also hidden the simulator's random unpacking. A p99 at short periods showed it.
+
+**A far witness.** With one machine in each region, a strong read at home took a round trip for its stamp and another for the leader's followers. The front now asks both at once, and a quiet wallet takes one round trip.
+Under `peak` at 20,000/s the median fell only from 124 to 121 ms, for the reason at the end, and the nodes' cores from 2.43 to 2.26.
 
 ## What lost
 Commit d364fb82 has these, behind switches. Each is compared with the last row above, or with the second where it says so.

@@ -117,6 +117,17 @@ fn a_read_of_a_busy_far_wallet_stays_in_its_slice_and_asks_for_its_near_wallet_o
 }
 
 #[test]
+fn a_busy_far_wallet_that_leaves_its_slice_still_gains_by_the_third_regions_answer()
+-> Result<(), Violation> {
+    let mut regions = Regions::apart(60)?;
+    regions.world.unpack_at_random(20);
+    regions.is_busy = true;
+    let busy = regions.slowest(&[READER, MERCHANT], ReadAt::Strong)?;
+    assert!(busy < 185, "{busy}%");
+    Ok(())
+}
+
+#[test]
 fn a_far_read_is_served_while_either_follower_is_down() -> Result<(), Violation> {
     for follower in 1..3 {
         let mut regions = Regions::apart(60)?;

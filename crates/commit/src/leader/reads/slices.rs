@@ -258,8 +258,11 @@ impl<B: Book> Leader<'_, B> {
     fn wait_singly(&mut self, slice: &OpenSlice, it: Pending, obstacle: Obstacle) {
         self.lane.turn.counters.reads_unpacked += 1;
         let has_moved_up = it.at > slice.at;
-        let confirmation =
+        let mut confirmation =
             slice.confirmation.map(|of| Confirmation { voted: it.voted, has_moved_up, ..of });
+        // It has one obstacle from now on, and the last answer to its round may free it before any claim ends.
+        let round = confirmation.as_mut().and_then(|of| self.heed_front_round(of, it.at).err());
+        let obstacle = round.unwrap_or(obstacle);
         confirmation.inspect(|&it| self.leadership.reads.unconfirmed.ask_majority(it));
         self.block_balance(
             slice.caller_of(it.place),
@@ -284,14 +287,8 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    #[inline]
-    fn looks_max(&self) -> u8 {
-        if self.spans_regions() { FAR_LOOKS_MAX } else { LOOKS_MAX }
-    }
-
-    /// At those of its wallets on which a claim has `ended`.
-    fn look_again(&mut self, slice: &mut OpenSlice, ended: &EndedClaims) {
-        let may_wait = slice.looks < self.looks_max() && !self.lane.turn.unpacks_at_random();
+    /// At those of its wallets on which a claim has `ended`. Unless it `may_wait`, all that are still blocked leave it.
+    fn look_again(&mut self, slice: &mut OpenSlice, ended: &EndedClaims, may_wait: bool) {
         let is_due = |it: &Pending| !may_wait || ended.may_have(it.slot);
         let mut pending = std::mem::take(&mut slice.pending);
         let due = pending.iter().filter(|it| is_due(it)).map(|it| it.slot);
@@ -324,6 +321,7 @@ impl<B: Book> Leader<'_, B> {
         }
         let ended = std::mem::take(&mut self.leadership.reads.slices.ended);
         let mut slices = std::mem::take(&mut self.leadership.reads.slices.confirmed);
+        let looks_max = if self.spans_regions() { FAR_LOOKS_MAX } else { LOOKS_MAX };
         // Many slices wait for one popular wallet, whose claims end all the time.
         let mut last = None;
         slices.retain_mut(|slice| {
@@ -335,8 +333,10 @@ impl<B: Book> Leader<'_, B> {
                 ended.may_have(it.slot) && oldest_claim(it.slot).is_none_or(|claim| claim > it.at)
             };
             slice.looks = slice.looks.saturating_add(1);
-            if slice.pending.iter().any(may_be_free) || slice.looks >= self.looks_max() {
-                self.look_again(slice, &ended);
+            let may_be_free = slice.pending.iter().any(may_be_free);
+            let may_wait = slice.looks < looks_max && !self.lane.turn.unpacks_at_random();
+            if may_be_free || !may_wait {
+                self.look_again(slice, &ended, may_wait);
                 self.send_rows(slice);
             }
             !slice.pending.is_empty()
@@ -378,7 +378,8 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.reads.slices.unconfirmed_wallets -= slice.len();
         self.extend_answers(&mut slice);
         if !slice.pending.is_empty() {
-            self.look_again(&mut slice, &EndedClaims::ALL);
+            let may_wait = !self.lane.turn.unpacks_at_random();
+            self.look_again(&mut slice, &EndedClaims::ALL, may_wait);
         }
         self.send_slice(slice);
     }
