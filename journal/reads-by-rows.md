@@ -32,6 +32,8 @@ Our first version forgot that answer for a wallet that left its slice, which cos
 **A far witness.** With one machine in each region, a strong read at home took a round trip for its stamp and another for the leader's followers. The front now asks both at once, and a quiet wallet takes one round trip.
 Under `peak` at 20,000/s the median fell only from 124 to 121 ms, for the reason at the end, and the nodes' cores from 2.43 to 2.26.
 
+On six real nodes in three regions at 15,000/s, with 18 groups, the reads asked twice fell from 0.6% to 0.04%, and the frames by a tenth. That was one run on an overloaded host, which showed no change in latency or CPU.
+
 ## What lost
 Commit d364fb82 has these, behind switches. Each is compared with the last row above, or with the second where it says so.
 
