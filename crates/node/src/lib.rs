@@ -54,8 +54,8 @@ use meridian_timekeeper::{Clock, NodeTime};
 pub mod policy {
     pub use crate::archive::voters_in_service;
     pub use crate::crew::{
-        GAUGING, LONG_ROUND, PASS_MAX, PASSES, Planner, Relief, SOCKETS, WEIGHING, Worker,
-        choose_relief, is_ample, is_flat_out, is_steady, share_out,
+        GAUGING, PASS_MAX, PASSES, Planner, Relief, SOCKETS, WEIGHING, Worker, choose_relief,
+        is_ample, is_flat_out, is_steady, share_out,
     };
     pub use crate::pace::Pacer;
     pub use crate::peers::GAP_MIN;

@@ -52,8 +52,8 @@ const HEAVY_IF_STEADY: Percent = 170;
 /// Across regions a steady load has [`PERIOD_AMPLE`] from [`THREAD_FULL`], until it is this light.
 const AMPLE_ACROSS_REGIONS_UNTIL: Percent = 40;
 /// Across regions a dozen rounds are under way at once, so answers, votes and commits are due at every moment. Each
-/// would have a packet to itself, on every link. These gaps halve the packets. See journal/packets-across-regions.md.
-const NEAR_GAP_MIN: Span = Span::from_millis(1);
+/// would have a packet to itself, on every link. See journal/packets-across-regions.md.
+const NEAR_GAP_MIN: Span = Span::from_micros(1_500);
 const FAR_GAP_MIN: Span = Span::from_millis(3);
 /// With more other nodes than this, a cluster is *large*, and most of them are reached through hubs.
 pub const DIRECT_PEERS_MAX: usize = 63;
@@ -150,7 +150,8 @@ impl Period {
         match rounds.filter(|it| it.are_across_regions) {
             _ if beat > Span::ZERO => Span::ZERO,
             Some(_) if link.is_far => self.sixteenths(8).max(FAR_GAP_MIN),
-            Some(_) => self.sixteenths(3).max(NEAR_GAP_MIN),
+            Some(_) if link.is_direct => self.sixteenths(2),
+            Some(_) => self.sixteenths(2).max(NEAR_GAP_MIN),
             None if link.is_direct => Span::ZERO,
             None => self.sixteenths(8),
         }
@@ -177,12 +178,14 @@ pub struct Rounds {
     pub between: Span,
     /// Whether they are those of a cluster that spans regions, and is not large.
     pub are_across_regions: bool,
+    /// The period whose paces the node's threads keep.
+    pub paced_as: Period,
 }
 
 impl Rounds {
     /// Whether they are so long that the load is mostly rows, which cost the same on any thread.
-    pub fn are_long(self) -> bool {
-        self.are_across_regions && self.between >= PERIOD_AMPLE
+    pub fn are_mostly_rows(self) -> bool {
+        self.are_across_regions && self.between >= PERIOD_ACROSS_REGIONS.0
     }
 
     /// Whether a packet will soon leave that such a frame can wait for.
@@ -298,7 +301,12 @@ impl Batching {
         self.load.is_steady.then(|| {
             let between = self.between_starts();
             let at = self.start_at.unwrap_or_else(|| self.next(between, Span::ZERO));
-            Rounds { until_next: at - self.now, between, are_across_regions: self.spans_regions() }
+            Rounds {
+                until_next: at - self.now,
+                between,
+                are_across_regions: self.spans_regions(),
+                paced_as: self.period_for_paces(),
+            }
         })
     }
 
@@ -341,10 +349,16 @@ impl Batching {
         }
     }
 
+    /// A long round saves by its full messages. Its hops may still be quick, unless threads wait for cores.
+    fn period_for_paces(&self) -> Period {
+        let is_quick = self.has_long_rounds() && self.load.withheld < WITHHELD_USUAL;
+        if is_quick { Period(PERIOD_AMPLE) } else { self.period }
+    }
+
     /// The period whose linger and wait for a sync suit this load. A light round has few rows, so its hops are quick.
     pub fn period_for_hops(&self) -> Period {
         if self.period.0 != PERIOD_STEADY || !self.load.is_steady {
-            return self.period;
+            return self.period_for_paces();
         }
         let below = i64::from(LIGHT.end - self.load.node.clamp(LIGHT.start, LIGHT.end));
         let saved = PERIOD_STEADY.as_nanos() / 3 * below / LIGHT.len() as i64;
@@ -515,12 +529,14 @@ mod tests {
     #[test]
     fn across_regions_a_steady_load_takes_longer_rounds_before_more_threads_and_does_not_flap() {
         let batching = &mut Batching { is_across_regions: true, ..Batching::default() };
-        let millis = [80, 90, 50, 160, 180, 120, 100, 45, 35].map(|node| {
-            turn(batching, 0, Load { node, is_steady: true, ..BUSY });
-            (batching.period.0.as_micros() / 1_000, batching.rounds().unwrap().are_long())
-        });
-        assert_eq!(millis.map(|it| it.0), [3, 6, 6, 6, 12, 12, 6, 6, 3]);
-        assert!(millis.iter().all(|&(period, are_long)| are_long == (period > 3)));
+        let mut millis = |node, withheld| {
+            turn(batching, 0, Load { node, withheld, is_steady: true, ..BUSY });
+            let Rounds { between, paced_as, .. } = batching.rounds().unwrap();
+            [between, paced_as.0].map(|it| it.as_micros() / 1_000)
+        };
+        let periods = [80, 90, 50, 160, 180, 120, 100, 45, 35].map(|node| millis(node, 0)[0]);
+        assert_eq!(periods, [3, 6, 6, 6, 12, 12, 6, 6, 3]);
+        assert_eq!([millis(180, 10), millis(180, 30)], [[12, 6], [12, 12]]);
     }
 
     #[test]

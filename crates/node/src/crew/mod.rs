@@ -40,7 +40,7 @@ pub const PASSES: usize = 2;
 /// After a longer pass than this, the log and the sockets have waited enough.
 pub const PASS_MAX: Duration = Duration::from_micros(500);
 /// A round takes all that has come, so it is this long only if work has queued for the thread.
-pub const LONG_ROUND: Duration = Duration::from_millis(1);
+const LONG_ROUND: Duration = Duration::from_millis(1);
 /// About two hops of a request. See journal/fewer-wake-ups.md.
 const POLLING: Duration = Duration::from_micros(150);
 /// For a worker with no lane.
@@ -227,7 +227,7 @@ impl Crew {
         let mut pacer = Pacer::default();
         loop {
             let (due, _) = self.round(worker);
-            pacer.rest(period.get().hand_pace().to_duration());
+            pacer.rest(period.paced_as().hand_pace().to_duration());
             let has_few_callers = period.get().0 == Span::ZERO && !self.gauge.has_many_requests();
             if has_few_callers && self.gauge.has_cores_to_spare() {
                 self.poll_for_summons(worker, due.min(Instant::now() + POLLING));
@@ -253,7 +253,7 @@ impl Crew {
         loop {
             let (mut due, took) = self.round(SOCKETS);
             in_lanes += took;
-            if took > LONG_ROUND {
+            if took > planner.backlog_round() {
                 in_long_rounds += took;
             }
             // A pause of the machine makes a round long too, but takes no CPU.
@@ -267,7 +267,8 @@ impl Crew {
                 let cpu = thread_cpu();
                 let in_sockets = (cpu - weighed_cpu).saturating_sub(in_lanes);
                 planner.has_backlog = std::mem::take(&mut in_long_rounds) > in_lanes / 2;
-                planner.is_ample = self.gauge.load(0).is_ample || period.has_long_rounds();
+                planner.is_ample = self.gauge.load(0).is_ample;
+                planner.rounds = period.rounds();
                 planner.has_crowd = self.gauge.has_crowd();
                 self.weigh(&mut planner, now - weighed_at, in_sockets);
                 (weighed_at, weighed_cpu, in_lanes) = (now, cpu, Duration::ZERO);

@@ -5,6 +5,10 @@
 
 use std::time::Duration;
 
+use meridian_engine::Rounds;
+
+use super::LONG_ROUND;
+
 /// The sockets' thread, or from 1 on a hand.
 pub type Worker = usize;
 pub const SOCKETS: Worker = 0;
@@ -25,6 +29,9 @@ const ON_HANDS: Limits = Limits { full: 0.7, comfortable: 0.55 };
 const SATURATED: f64 = 0.95;
 /// So much CPU in one round beside the sockets means a flood. A steady load that fits there takes half of it at most.
 const FLOODED_ROUND: Duration = Duration::from_millis(6);
+/// Across regions one thread that never sleeps costs a third less than hands, and is as quick while its rounds are
+/// shorter than this. See journal/packets-across-regions.md.
+const LONG_ROUND_ACROSS_REGIONS: Duration = Duration::from_millis(3);
 /// What is left of the lanes' and the sockets' loads once threads no longer wake each other. An ample load
 /// is mostly rows, which cost the same on any thread.
 const WITHOUT_HANDS: (f64, f64) = (0.6, 0.4);
@@ -43,11 +50,13 @@ pub struct Planner {
     /// Whether the sockets' thread spent most of the last weighing in long rounds. Being nearly full
     /// shows less: a thread fills its time with shorter turns, and hands would only do the same.
     pub has_backlog: bool,
-    /// Whether the load [is ample](meridian_engine::Load::is_ample), or its rounds [are long](meridian_engine::Rounds::are_long).
+    /// See [`Load::is_ample`](meridian_engine::Load::is_ample).
     pub is_ample: bool,
     /// Callers that wait for each answer allow no period. Any number of threads then fill their time with
     /// ever smaller turns, so being full shows no need for more. See journal/waiting-callers.md.
     pub has_crowd: bool,
+    /// The node's, if it keeps any.
+    pub rounds: Option<Rounds>,
     hands_max: usize,
     workers: Vec<Worker>,
     lanes: Vec<f64>,
@@ -63,6 +72,7 @@ impl Planner {
             has_backlog: true,
             is_ample: false,
             has_crowd: false,
+            rounds: None,
             hands_max,
             workers: vec![SOCKETS; lanes],
             lanes: vec![0.0; lanes],
@@ -80,6 +90,15 @@ impl Planner {
 
     pub fn uses_hands(&self) -> bool {
         self.hands() > 0
+    }
+
+    fn is_across_regions(&self) -> bool {
+        self.rounds.is_some_and(|it| it.are_across_regions)
+    }
+
+    /// A longer round of the sockets' thread counts towards [`Self::has_backlog`].
+    pub fn backlog_round(&self) -> Duration {
+        if self.is_across_regions() { LONG_ROUND_ACROSS_REGIONS } else { LONG_ROUND }
     }
 
     /// Hands are filled from the first, and none is left empty.
@@ -117,9 +136,10 @@ impl Planner {
             hands if self.is_pair(hands) => IN_A_PAIR,
             _ => ON_HANDS,
         };
+        let is_saturated = load > SATURATED && !self.is_across_regions();
         if (leapt || load > limits.full)
             && self.hands() <= most
-            && (self.uses_hands() || self.has_backlog || load > SATURATED)
+            && (self.uses_hands() || self.has_backlog || is_saturated)
         {
             let least = match leapt {
                 true => (2 * self.hands()).max(2),
@@ -189,7 +209,8 @@ impl Planner {
     }
 
     fn left_without_hands(&self) -> (f64, f64) {
-        match (self.is_pair(self.hands()), self.is_ample) {
+        let is_mostly_rows = self.is_ample || self.rounds.is_some_and(Rounds::are_mostly_rows);
+        match (self.is_pair(self.hands()), is_mostly_rows) {
             (false, false) => WITHOUT_HANDS,
             (false, true) => AMPLE_WITHOUT_HANDS,
             (true, false) => WITHOUT_THE_PAIR,
@@ -276,6 +297,20 @@ mod tests {
     fn a_full_thread_keeps_the_lanes_while_nothing_queues_for_it() {
         let planner = &mut Planner { has_backlog: false, ..Planner::new(4, 4) };
         assert_eq!(after(planner, 100, [0.2; 4]), [SOCKETS; 4]);
+    }
+
+    #[test]
+    fn across_regions_a_thread_that_never_sleeps_keeps_the_lanes_until_work_queues_for_it() {
+        let across = |millis| {
+            let between = meridian_time::Span::from_millis(millis);
+            let paced_as = meridian_engine::Period(between);
+            Some(Rounds { until_next: between, between, are_across_regions: true, paced_as })
+        };
+        let planner = &mut Planner { has_backlog: false, rounds: across(6), ..Planner::new(4, 4) };
+        assert_eq!(after(planner, 100, [0.225; 4]), [SOCKETS; 4]);
+        (planner.has_backlog, planner.rounds) = (true, across(12));
+        after(planner, 1, [0.225; 4]);
+        assert!((0..1_000).all(|_| !after(planner, 1, [0.27; 4]).contains(&SOCKETS)));
     }
 
     #[test]

@@ -136,6 +136,7 @@ mod tests {
                 until_next: micros(3_000 - now % 3_000),
                 between: micros(3_000),
                 are_across_regions: false,
+                paced_as: Default::default(),
             };
             effort.sleep(micros(now), micros(cpu), rounds).map(Span::as_micros)
         };

@@ -48,12 +48,18 @@ struct Shared {
     /// From [`ORIGIN`] to the start of a recent or the next round.
     round_at: AtomicI64,
     are_rounds_across_regions: AtomicBool,
+    paced_as: AtomicI64,
     bells: Mutex<Vec<Arc<Bell>>>,
 }
 
 impl SharedPeriod {
     pub fn get(&self) -> Period {
         Period(Span::from_nanos(self.0.period.load(Relaxed)))
+    }
+
+    /// The period whose paces threads keep.
+    pub fn paced_as(&self) -> Period {
+        Period(Span::from_nanos(self.0.paced_as.load(Relaxed)))
     }
 
     pub fn set_beat(&self, beat: Span) {
@@ -79,15 +85,15 @@ impl SharedPeriod {
     }
 
     pub fn peers_pace(&self) -> Span {
-        self.get().pace().max(self.beat())
+        self.paced_as().pace().max(self.beat())
     }
 
     pub fn link_gap(&self, link: LinkKind) -> Span {
-        self.get().link_gap(link, self.beat(), self.rounds_at(self.now()))
+        self.get().link_gap(link, self.beat(), self.rounds())
     }
 
-    pub fn has_long_rounds(&self) -> bool {
-        self.rounds_at(self.now()).is_some_and(Rounds::are_long)
+    pub fn rounds(&self) -> Option<Rounds> {
+        self.rounds_at(self.now())
     }
 
     pub fn between_rounds(&self) -> Option<Span> {
@@ -102,6 +108,7 @@ impl SharedPeriod {
             }
         };
         update(&self.0.period, period.0, 0);
+        update(&self.0.paced_as, rounds.map_or(period, |it| it.paced_as).0, 0);
         if let Some(rounds) = rounds {
             let at = Span::from(now - *ORIGIN) + rounds.until_next;
             update(&self.0.round_at, at, ROUND_JITTER_NANOS);
@@ -117,7 +124,7 @@ impl SharedPeriod {
         let until = self.0.round_at.load(Relaxed) - now.as_nanos();
         let until_next = Span::from_nanos(until.rem_euclid(between.as_nanos()));
         let are_across_regions = self.0.are_rounds_across_regions.load(Relaxed);
-        Some(Rounds { until_next, between, are_across_regions })
+        Some(Rounds { until_next, between, are_across_regions, paced_as: self.paced_as() })
     }
 
     /// From a fixed origin.
@@ -137,8 +144,10 @@ impl SharedPeriod {
         if self.between_rounds().is_none() {
             return true;
         }
-        let (now, wait) =
-            (ORIGIN.elapsed().into(), if may_wait { self.get().reply_wait() } else { Span::ZERO });
+        let (now, wait) = (
+            ORIGIN.elapsed().into(),
+            if may_wait { self.paced_as().reply_wait() } else { Span::ZERO },
+        );
         self.0.bells.lock().iter().filter(|bell| !bell.ring_for(replies, now, wait)).count() == 0
     }
 }

@@ -173,7 +173,13 @@ fn across_regions_even_a_direct_frame_waits_for_its_links_turn_unless_one_hurrie
     let [a, b] = pair(&Cluster::new(), Duration::ZERO);
     a.reach(&b, "hello");
     let between = meridian_time::Span::from_secs(3_600);
-    let rounds = meridian_engine::Rounds { until_next: between, between, are_across_regions: true };
+    let paced_as = Default::default();
+    let rounds = meridian_engine::Rounds {
+        paced_as,
+        until_next: between,
+        between,
+        are_across_regions: true,
+    };
     a.transport.period.set(meridian_engine::Period(between), Some(rounds), Instant::now());
     a.reach(&b, "first");
     let (to, frame) = (Endpoint { node: 1, lane: 2 }, "patient".into());

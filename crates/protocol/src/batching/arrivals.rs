@@ -5,7 +5,7 @@
 
 use meridian_time::Span;
 
-/// The time between two proposals in [long rounds](super::Rounds::are_long).
+/// The time between two proposals in the long rounds of a cluster that spans regions.
 pub const BETWEEN_PROPOSALS: Span = Span::from_millis(6);
 /// The equal parts of that time.
 const PARTS: usize = 16;

@@ -84,6 +84,10 @@ impl Crew {
         self.loads[usize::from(lane)]
     }
 
+    pub(super) fn paced_as(&self) -> Period {
+        self.rounds.map_or(self.period, |it| it.paced_as)
+    }
+
     pub(super) fn uses_hands(&self) -> bool {
         self.workers.iter().any(|&it| it != SOCKETS)
     }
@@ -114,7 +118,7 @@ impl Crew {
     pub(super) fn count_round(&mut self, took: Span) {
         self.weighing.in_rounds += took;
         self.last_round = took.min(std::mem::take(&mut self.in_round));
-        if took > policy::LONG_ROUND.into() {
+        if self.planner.as_ref().is_some_and(|it| took > it.backlog_round().into()) {
             self.weighing.in_long_rounds += took;
         }
     }
@@ -145,7 +149,8 @@ impl Crew {
         let Some((usage, seconds)) = self.weighing.take_after(WEIGHING, now) else { return };
         let planner = self.planner.as_mut().expect("a world with hardware has a planner");
         planner.has_backlog = usage.in_long_rounds * 2 > usage.in_rounds;
-        planner.is_ample = self.loads[0].is_ample || self.rounds.is_some_and(Rounds::are_long);
+        planner.is_ample = self.loads[0].is_ample;
+        planner.rounds = self.rounds;
         let share = |time: &Span| in_seconds(*time) / seconds;
         let (loads, period) = (usage.in_turns.iter().map(share), (now - usage.since).to_duration());
         self.workers = planner.weigh(loads, share(&usage.in_sockets), period).to_vec();

@@ -233,8 +233,8 @@ impl World {
             {
                 return Span::ZERO;
             }
-            Thread::Peers(_) => self.period(node).pace().max(self.beat(node)),
-            Thread::Hand(..) => self.period(node).hand_pace(),
+            Thread::Peers(_) => self.daemon(node).crew.paced_as().pace().max(self.beat(node)),
+            Thread::Hand(..) => self.daemon(node).crew.paced_as().hand_pace(),
             Thread::Api(..) => self.period(node).client_pace(),
             Thread::Log(_) if self.has_work(thread) => return self.log_patience(node),
             Thread::Log(_) | Thread::Saver(_) | Thread::Client(_) => return Span::ZERO,
