@@ -29,6 +29,7 @@ mod repairs;
 mod restore;
 mod rides;
 mod ring;
+mod section_index;
 mod tallies;
 mod unchecked;
 

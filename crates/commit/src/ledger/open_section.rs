@@ -2,11 +2,12 @@
 //!
 //! Its rows have consecutive numbers and stamps. Each means just what a record of its own would.
 
-use meridian_model::section::Section;
+use meridian_model::section::{INLINE_ROWS, Section};
 use meridian_model::{GroupId, fetch_all, prefetch_all, prefetch_whole};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
+use smallvec::{SmallVec, smallvec};
 
 use super::{Body, PrepareNumber, Prepared};
 
@@ -44,12 +45,14 @@ pub struct OpenSection {
     pub head: SectionHead,
     pub rows: Section,
     /// For each row, the timestamp at which it has been posted ahead of the log.
-    states: Vec<Timestamp>,
+    states: SmallVec<[Timestamp; INLINE_ROWS]>,
     /// How many rows are not gone.
     left: usize,
     /// It makes the XOR of the numbers above zero.
     parity: u64,
 }
+
+const _: () = assert!(size_of::<OpenSection>() <= 6 * 64);
 
 pub struct States<'a> {
     states: &'a mut [Timestamp],
@@ -79,7 +82,7 @@ impl States<'_> {
 impl OpenSection {
     #[inline]
     pub fn new(first: PrepareNumber, head: SectionHead, rows: Section) -> Self {
-        let (states, left) = (vec![UNDECIDED; rows.len()], rows.len());
+        let (states, left) = (smallvec![UNDECIDED; rows.len()], rows.len());
         let mut section = Self { first, head, rows, states, left, parity: 0 };
         section.parity = section.xor_of_head();
         section

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use meridian_links::Sent;
-use meridian_model::section::{SECTION_ROWS_MAX, SectionBuilder};
+use meridian_model::section::{INLINE_ROWS, SECTION_ROWS_MAX, SectionBuilder};
 use meridian_model::{Endpoint, fetch_all, fetch_each, prefetch_whole};
 use meridian_protocol::ports::{Book, Serial, Slot};
 use meridian_protocol::timing;
@@ -16,6 +16,7 @@ use meridian_protocol::wire::{
 };
 use meridian_time::{Span, Timestamp};
 use rand::Rng;
+use smallvec::SmallVec;
 
 use super::Leader;
 use super::remote_attempts::{Rare, RemoteAttempt};
@@ -23,8 +24,8 @@ use crate::leader::escrow::{Age, Claimant, Claimed, Place};
 use crate::ledger::{Posting, PrepareNumber, SectionHead};
 use crate::parity::xor_of_head;
 
-/// So many sections' lists are kept for their memory.
-const SPARES_MAX: usize = 32;
+/// Those of a small section lie within it.
+type Rows<T> = SmallVec<[T; INLINE_ROWS]>;
 
 #[derive(Clone, Copy)]
 struct RemoteRow {
@@ -55,8 +56,8 @@ struct RemoteSection {
     sequence: u64,
     /// Of those three.
     parity: u64,
-    states: Vec<RemoteRow>,
-    claims: Vec<Claimed>,
+    states: Rows<RemoteRow>,
+    claims: Rows<Claimed>,
     left: usize,
     coordinator: Option<Endpoint>,
     is_prepared: bool,
@@ -100,7 +101,6 @@ pub struct RemoteSections {
     /// The first number of each, side by side. A search among the sections themselves would miss the cache at each step.
     firsts: VecDeque<PrepareNumber>,
     len: usize,
-    spares: Vec<(Vec<RemoteRow>, Vec<Claimed>)>,
     /// Empty between uses.
     builder: SectionBuilder,
     postings: Vec<Posting>,
@@ -124,10 +124,9 @@ impl RemoteSections {
 
     #[inline]
     pub fn tidy(&mut self) {
-        while let Some(over) = self.open.pop_front_if(|it| it.is_over()) {
+        while self.open.front().is_some_and(RemoteSection::is_over) {
+            self.open.pop_front();
             self.firsts.pop_front();
-            let lists = (over.states, over.claims);
-            self.spares.extend((self.spares.len() < SPARES_MAX).then_some(lists));
         }
     }
 }
@@ -166,9 +165,8 @@ impl<B: Book> Leader<'_, B> {
         let is_laggard = self.lane.peers.is_laggard(self.lane.turn, from, self.lane.disk_wait);
         let sections = &mut self.leadership.participant.sections;
         let (mut postings, mut odd) = (std::mem::take(&mut sections.postings), vec![]);
-        let (mut states, mut claims) = sections.spares.pop().unwrap_or_default();
-        states.clear();
-        claims.clear();
+        let (mut states, mut claims) =
+            (Rows::with_capacity(rows.len()), Rows::with_capacity(rows.len()));
         let mut lookups = std::mem::take(&mut self.leadership.lookups);
         lookups.wallets.extend(rows.iter().map(|it| it.leg.wallet));
         self.find_all(&mut lookups);
@@ -264,7 +262,7 @@ impl<B: Book> Leader<'_, B> {
         from: Endpoint,
         (head, sequence): (SectionHead, u64),
         watermark: Serial,
-        (states, claims): (Vec<RemoteRow>, Vec<Claimed>),
+        (states, claims): (Rows<RemoteRow>, Rows<Claimed>),
     ) {
         let (rows, left) = (self.leadership.participant.sections.builder.finish(), states.len());
         let first = self.leadership.log_section(head, Some(watermark), &rows);
