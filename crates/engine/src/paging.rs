@@ -102,7 +102,7 @@ impl Paging {
     ) -> Option<Deferral> {
         let (read, group) = (read_of(message)?, groups.get(group)?);
         if self.waiting.len() >= lane.turn.config.limits.requests {
-            return Some(Deferral::Refused);
+            return group.needs_disk(read).then_some(Deferral::Refused);
         }
         group.page_in(read).map(Deferral::Until)
     }

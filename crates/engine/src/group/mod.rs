@@ -170,13 +170,22 @@ impl<B: Book> Group<B> {
         self.replica.leader().is_none() && self.is_sound() && !self.replica.is_frozen()
     }
 
-    /// See [`Book::page_in`]. A leader's followers look for no decisions.
+    /// See [`Book::page_in`].
     #[inline]
     pub fn page_in(&self, read: Read) -> Option<PagingIn> {
-        let is_ours = self.leadership.is_some()
+        self.would_make(&read).then(|| self.ledger.book.page_in(read))?
+    }
+
+    pub fn needs_disk(&self, read: Read) -> bool {
+        self.would_make(&read) && self.ledger.book.needs_disk(read)
+    }
+
+    /// A leader's followers look for no decisions.
+    #[inline]
+    fn would_make(&self, read: &Read) -> bool {
+        self.leadership.is_some()
             || self.is_readable()
-                && (!matches!(read, Read::Decision(_)) || self.answers_for_a_leader());
-        is_ours.then(|| self.ledger.book.page_in(read))?
+                && (!matches!(read, Read::Decision(_)) || self.answers_for_a_leader())
     }
 
     /// A follower whose disk has stalled sends readers on at once, and lets none wait for history.

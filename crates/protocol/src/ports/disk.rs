@@ -252,6 +252,8 @@ pub trait Book {
     }
     /// Hints that [`Book::decision`] is about to be called.
     fn prefetch_decision(&self, _identity: Identity) {}
+    /// Whether this read would wait for the disk. It starts nothing.
+    fn needs_disk(&self, read: Read) -> bool;
     /// If this read would wait for the disk, starts bringing what it needs into memory.
     fn page_in(&self, read: Read) -> Option<PagingIn>;
     /// Gives the next slots to these wallets, which are distinct and new.

@@ -288,6 +288,12 @@ impl Book for MemoryBook {
         pages.live.accounts[slot as usize]
     }
 
+    /// Any may, but for one of present balances.
+    fn needs_disk(&self, read: Read) -> bool {
+        let Read::Balances(wallets, at) = read else { return true };
+        wallets.iter().filter_map(|&it| self.find(it)).any(|slot| self.ceiling(slot) > at)
+    }
+
     /// Once the book has a checkpoint, one read in eight is on disk, and takes up to eight turns.
     fn page_in(&self, _: Read) -> Option<PagingIn> {
         let mut pages = self.0.lock();

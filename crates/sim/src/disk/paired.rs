@@ -128,6 +128,13 @@ impl Book for NodeBook {
         self.real().inspect(|it| it.book.prefetch_decision(identity));
     }
 
+    fn needs_disk(&self, read: Read) -> bool {
+        match self.real() {
+            Some(real) => real.book.needs_disk(read),
+            None => self.model.needs_disk(read),
+        }
+    }
+
     fn page_in(&self, read: Read) -> Option<PagingIn> {
         let Some(RealBook { book, store, .. }) = self.real() else {
             return self.model.page_in(read);

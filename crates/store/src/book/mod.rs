@@ -234,6 +234,13 @@ impl meridian_engine::Book for Book {
         edition.archive.prefetch_decision(identity, &mut bookmarks.sifter);
     }
 
+    fn needs_disk(&self, read: Read) -> bool {
+        match read {
+            Read::Decision(identity) => self.is_in_doubt(identity),
+            _ => self.missing(read).is_some(),
+        }
+    }
+
     #[inline]
     fn page_in(&self, read: Read) -> Option<PagingIn> {
         match read {
