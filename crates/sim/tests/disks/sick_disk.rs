@@ -258,8 +258,12 @@ fn a_full_line_for_the_disk_keeps_out_no_read_of_the_present() -> Result<(), Vio
 
     stage.0.inject(hung(leader, 5));
     let (paged_in, front) = (stage.count("paged_in"), |it| Endpoint { node: it % 3, lane: 0 });
-    for id in 0..16 {
-        stage.0.ask(front(leader + id % 2), Request::Lookup(Identity { owner: 1, id: id.into() }));
+    let old = stage.0.calls().iter().filter_map(|call| match &call.request {
+        Request::Transfer(transfer) => Some(transfer.identity),
+        _ => None,
+    });
+    for (count, identity) in Vec::from_iter((0..16).zip(old)) {
+        stage.0.ask(front(leader + count % 2), Request::Lookup(identity));
     }
     stage.0.run_for(Span::from_millis(20))?;
     assert_eq!(stage.count("paged_in") - paged_in, 8, "the line must be full");
