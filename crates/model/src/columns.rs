@@ -5,19 +5,11 @@
 
 use crate::packing::{Unpacker, put_signed};
 
-/// By width. There are more than widths, so that any index is within them.
-static MASKS: [u64; 16] = {
-    let (mut all, mut width) = ([u64::MAX; 16], 0);
-    while width < 8 {
-        (all[width], width) = ((1 << (8 * width)) - 1, width + 1);
-    }
-    all
-};
-
 /// Where a column lies in its bytes. A column that rises by `STEP` with each row takes no room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Column<const STEP: u64 = 0> {
     least: u64,
+    mask: u64,
     start: u32,
     width: u32,
 }
@@ -48,7 +40,8 @@ impl<const STEP: u64> Column<STEP> {
 
     #[inline(always)]
     fn new(least: i64, start: usize, width: usize) -> Self {
-        Self { least: least as u64, start: start as u32, width: width as u32 }
+        let mask = u64::MAX.unbounded_shr(u64::BITS - 8 * width as u32);
+        Self { least: least as u64, mask, start: start as u32, width: width as u32 }
     }
 
     /// Passes over the next column of `input`, which is the rest of `bytes`.
@@ -67,9 +60,7 @@ impl<const STEP: u64> Column<STEP> {
             Some(word) => u64::from_le_bytes(word),
             None => last_word(bytes, at),
         };
-        (word & MASKS[self.width as usize % MASKS.len()])
-            .wrapping_add(self.least)
-            .wrapping_add(row as u64 * STEP)
+        (word & self.mask).wrapping_add(self.least).wrapping_add(row as u64 * STEP)
     }
 
     /// Whether each value is the last plus `STEP`.
@@ -81,7 +72,7 @@ impl<const STEP: u64> Column<STEP> {
     /// The XOR of its fields.
     #[inline(always)]
     pub fn parity(&self) -> u64 {
-        self.least ^ u64::from(self.start) ^ u64::from(self.width)
+        self.least ^ self.mask ^ u64::from(self.start) ^ u64::from(self.width)
     }
 }
 

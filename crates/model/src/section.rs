@@ -15,8 +15,6 @@
 
 use std::ops::Range;
 
-use smallvec::SmallVec;
-
 use crate::Identity;
 use crate::columns::Column;
 use crate::packing::{Unpacker, put_unsigned};
@@ -27,14 +25,10 @@ pub const SECTION_CONTENT_FULL: usize = 48 << 10;
 /// Behind the last column and the last content, which are then read a word at a time.
 const PADDING: usize = 16;
 const ID_BYTES: usize = size_of::<u128>();
-/// Among many groups, most sections of a participant have no more rows than this. Such a one takes no allocation,
-/// and all of it comes into the cache at once.
-pub const INLINE_ROWS: usize = 4;
-const INLINE_BYTES: usize = 160;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Section {
-    bytes: SmallVec<[u8; INLINE_BYTES]>,
+    bytes: Vec<u8>,
     rows: u32,
     postings: u32,
     /// Where those begin in `bytes`.
@@ -64,8 +58,6 @@ pub struct SectionBuilder {
     rows: Vec<Row>,
     postings: Vec<(u32, i64)>,
     contents: Vec<u8>,
-    /// Empty between uses.
-    out: Vec<u8>,
 }
 
 impl SectionBuilder {
@@ -105,7 +97,10 @@ impl SectionBuilder {
 
     /// Takes all its rows.
     pub fn finish(&mut self) -> Section {
-        let Self { rows, postings, contents, out } = self;
+        let Self { rows, postings, contents } = self;
+        let most = 96 + 40 * rows.len() + 12 * postings.len() + contents.len();
+        let mut bytes = Vec::with_capacity(most);
+        let out = &mut bytes;
         put_unsigned(out, rows.len() as u64);
         put_unsigned(out, postings.len() as u64);
         let mut section = Section {
@@ -119,15 +114,14 @@ impl SectionBuilder {
             changes: Column::put(out, postings, |it| it.1 as u64),
             ids: out.len() as u32,
             contents: (out.len() + ID_BYTES * rows.len()) as u32,
-            bytes: SmallVec::new(),
+            bytes: vec![],
             parity: 0,
         };
         rows.iter().for_each(|it| out.extend_from_slice(&{ it.identity.id }.to_le_bytes()));
-        section.seal(out, contents);
+        out.append(contents);
         rows.clear();
         postings.clear();
-        contents.clear();
-        out.clear();
+        section.seal(bytes);
         section
     }
 }
@@ -151,22 +145,22 @@ impl Section {
             changes: Column::take(bytes, input, postings)?,
             ids: (bytes.len() - input.0.len()) as u32,
             contents: input.bytes(ID_BYTES * rows).map(|_| bytes.len() - input.0.len())? as u32,
-            bytes: SmallVec::new(),
+            bytes: vec![],
             parity: 0,
         };
         if section.content_ends.get(bytes, rows - 1) != input.0.len() as u64 {
             return None;
         }
-        section.seal(bytes, &[]);
+        let mut own = Vec::with_capacity(bytes.len() + PADDING);
+        own.extend_from_slice(bytes);
+        section.seal(own);
         Some(section)
     }
 
     #[inline(always)]
-    fn seal(&mut self, bytes: &[u8], more: &[u8]) {
-        self.bytes.reserve_exact(bytes.len() + more.len() + PADDING);
-        for part in [bytes, more, &[0; PADDING]].into_iter().filter(|it| !it.is_empty()) {
-            self.bytes.extend_from_slice(part);
-        }
+    fn seal(&mut self, mut bytes: Vec<u8>) {
+        bytes.extend_from_slice(&[0; PADDING]);
+        self.bytes = bytes;
         self.parity = self.xor();
     }
 
@@ -196,7 +190,7 @@ impl Section {
     /// Frees its memory. Its rows then mean nothing.
     #[inline]
     pub fn discard(&mut self) {
-        self.bytes = SmallVec::new();
+        self.bytes = vec![];
     }
 
     /// For tests of [`Self::is_intact`]: one in the first row's id.
@@ -278,17 +272,6 @@ mod tests {
             (section.identity(row), section.number(row), postings, section.content(row).0.to_vec())
         };
         (0..section.len()).map(row).collect()
-    }
-
-    #[test]
-    fn a_participants_few_credits_among_a_billion_wallets_take_no_allocation() {
-        let mut builder = SectionBuilder::default();
-        for n in (1..=INLINE_ROWS as u64).map(scatter) {
-            builder.add_posting(n as u32 % 30_000_000, n as i64 & 0xf_ffff);
-            builder.end_row(Identity { owner: n % (1 << 30), id: n.into() }, (1 << 32) + n % 256);
-        }
-        let built = builder.finish();
-        assert!(!built.bytes.spilled() && !Section::read(built.bytes()).unwrap().bytes.spilled());
     }
 
     fn section_of(count: u64, postings_max: u64, content_max: u64) -> (Section, Vec<Plain>) {

@@ -2,7 +2,7 @@
 //!
 //! Its rows have consecutive numbers and stamps. Each means just what a record of its own would.
 
-use meridian_model::section::{INLINE_ROWS, Section};
+use meridian_model::section::Section;
 use meridian_model::{GroupId, fetch_all, prefetch_all, prefetch_whole};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::wire::AttemptId;
@@ -10,6 +10,10 @@ use meridian_time::{Span, Timestamp};
 use smallvec::{SmallVec, smallvec};
 
 use super::{Body, PrepareNumber, Prepared};
+
+/// Among many groups, most sections of a participant have no more rows than this. Their lists then take no
+/// allocation, and come into the cache along with them.
+pub const INLINE_ROWS: usize = 4;
 
 /// In place of a row's timestamp, which is neither.
 const UNDECIDED: Timestamp = Timestamp::ZERO;
@@ -51,8 +55,6 @@ pub struct OpenSection {
     /// It makes the XOR of the numbers above zero.
     parity: u64,
 }
-
-const _: () = assert!(size_of::<OpenSection>() <= 6 * 64);
 
 pub struct States<'a> {
     states: &'a mut [Timestamp],

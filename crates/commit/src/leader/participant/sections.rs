@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use meridian_links::Sent;
-use meridian_model::section::{INLINE_ROWS, SECTION_ROWS_MAX, SectionBuilder};
+use meridian_model::section::{SECTION_ROWS_MAX, SectionBuilder};
 use meridian_model::{Endpoint, fetch_all, fetch_each, prefetch_whole};
 use meridian_protocol::ports::{Book, Serial, Slot};
 use meridian_protocol::timing;
@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 use super::Leader;
 use super::remote_attempts::{Rare, RemoteAttempt};
 use crate::leader::escrow::{Age, Claimant, Claimed, Place};
-use crate::ledger::{Posting, PrepareNumber, SectionHead};
+use crate::ledger::{INLINE_ROWS, Posting, PrepareNumber, SectionHead};
 use crate::parity::xor_of_head;
 
 /// Those of a small section lie within it.
