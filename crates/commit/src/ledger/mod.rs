@@ -29,7 +29,6 @@ mod repairs;
 mod restore;
 mod rides;
 mod ring;
-mod section_index;
 mod tallies;
 mod unchecked;
 
@@ -53,7 +52,6 @@ pub use entry::Draft;
 pub use entry::decode_all;
 use entry::{Item, Items};
 pub use open::{OpenPrepare, OpenPrepares};
-pub(crate) use open_section::INLINE_ROWS;
 pub use open_section::SectionHead;
 pub use pairs::{Baseline, Second, second_at_or_above, second_at_or_below, timestamp_of};
 use participant_votes::ParticipantVotes;

@@ -15,7 +15,6 @@ use meridian_time::{Span, Timestamp};
 
 use super::checks::require;
 use super::open_section::{OpenSection, SectionHead};
-use super::section_index::SectionIndex;
 use super::{Body, FLIPPED, Flaw, PrepareNumber, Prepared, Ring};
 
 /// A section that the log has gone so far past is unpacked, so that its last rows do not keep it all in memory.
@@ -27,7 +26,8 @@ pub struct OpenPrepares {
     singles: Ring<Prepared>,
     /// Some may have no row left, but not the first.
     sections: VecDeque<OpenSection>,
-    index: SectionIndex,
+    /// The first number of each, side by side. A search among the sections themselves would miss the cache at each step.
+    firsts: VecDeque<PrepareNumber>,
     rows_in_sections: usize,
     next: PrepareNumber,
     bytes: usize,
@@ -136,7 +136,7 @@ impl OpenPrepares {
     /// The last that begins at or below it.
     #[inline]
     fn section_from(&self, number: PrepareNumber) -> Option<usize> {
-        self.index.place_from(number)
+        self.firsts.partition_point(|&it| it <= number).checked_sub(1)
     }
 
     /// By the time of their Commits the sections have left the cache. Returns how many commits, from the last back, it has left out.
@@ -147,8 +147,8 @@ impl OpenPrepares {
         {
             commits = rest;
             let Some(at) = self.section_from(*number) else { continue };
-            let run = rest.iter().take_while(|it| self.section_from(it.0) == Some(at));
-            commits = &rest[run.count()..];
+            let numbers = self.firsts[at]..self.firsts.get(at + 1).copied().unwrap_or(self.next);
+            commits = &rest[rest.iter().take_while(|it| numbers.contains(&it.0)).count()..];
             if !wanted[..count].contains(&at) {
                 (wanted[count], count) = (at, count + 1);
             }
@@ -213,7 +213,7 @@ impl OpenPrepares {
             section.rows.discard();
             while self.sections.front().is_some_and(|it| it.left() == 0) {
                 self.sections.pop_front();
-                self.index.pop(self.sections.front().map(|it| it.first));
+                self.firsts.pop_front();
             }
         }
         result
@@ -240,7 +240,7 @@ impl OpenPrepares {
         self.next += rows.len() as u64;
         self.rows_in_sections += rows.len();
         self.bytes += rows.bytes().len();
-        self.index.push(first..self.next);
+        self.firsts.push_back(first);
         self.sections.push_back(OpenSection::new(first, head, rows));
     }
 
@@ -287,14 +287,14 @@ impl OpenPrepares {
         self.singles.tidy();
         if self.sections.is_empty() {
             self.sections.shrink_to(self.sections.capacity().min(64));
-            self.index.shrink();
+            self.firsts.shrink_to(self.sections.capacity());
         }
         self.unpack_below(closed - SECTION_AGE_MAX)
     }
 
     pub(super) fn are_intact(&self) -> bool {
         self.singles.iter().all(|it| it.1.is_intact())
-            && (0..).zip(&self.sections).all(|(at, it)| self.section_from(it.first) == Some(at))
+            && self.firsts.iter().eq(self.sections.iter().map(|it| &it.first))
             && self.sections.iter().all(|it| it.left() == 0 || it.is_intact())
     }
 

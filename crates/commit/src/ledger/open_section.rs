@@ -7,13 +7,8 @@ use meridian_model::{GroupId, fetch_all, prefetch_all, prefetch_whole};
 use meridian_protocol::ports::Serial;
 use meridian_protocol::wire::AttemptId;
 use meridian_time::{Span, Timestamp};
-use smallvec::{SmallVec, smallvec};
 
 use super::{Body, PrepareNumber, Prepared};
-
-/// Among many groups, most sections of a participant have no more rows than this. Their lists then take no
-/// allocation, and come into the cache along with them.
-pub const INLINE_ROWS: usize = 4;
 
 /// In place of a row's timestamp, which is neither.
 const UNDECIDED: Timestamp = Timestamp::ZERO;
@@ -49,7 +44,7 @@ pub struct OpenSection {
     pub head: SectionHead,
     pub rows: Section,
     /// For each row, the timestamp at which it has been posted ahead of the log.
-    states: SmallVec<[Timestamp; INLINE_ROWS]>,
+    states: Vec<Timestamp>,
     /// How many rows are not gone.
     left: usize,
     /// It makes the XOR of the numbers above zero.
@@ -84,7 +79,7 @@ impl States<'_> {
 impl OpenSection {
     #[inline]
     pub fn new(first: PrepareNumber, head: SectionHead, rows: Section) -> Self {
-        let (states, left) = (smallvec![UNDECIDED; rows.len()], rows.len());
+        let (states, left) = (vec![UNDECIDED; rows.len()], rows.len());
         let mut section = Self { first, head, rows, states, left, parity: 0 };
         section.parity = section.xor_of_head();
         section

@@ -16,16 +16,15 @@ use meridian_protocol::wire::{
 };
 use meridian_time::{Span, Timestamp};
 use rand::Rng;
-use smallvec::SmallVec;
 
 use super::Leader;
 use super::remote_attempts::{Rare, RemoteAttempt};
 use crate::leader::escrow::{Age, Claimant, Claimed, Place};
-use crate::ledger::{INLINE_ROWS, Posting, PrepareNumber, SectionHead};
+use crate::ledger::{Posting, PrepareNumber, SectionHead};
 use crate::parity::xor_of_head;
 
-/// Those of a small section lie within it.
-type Rows<T> = SmallVec<[T; INLINE_ROWS]>;
+/// So many sections' lists are kept for their memory.
+const SPARES_MAX: usize = 32;
 
 #[derive(Clone, Copy)]
 struct RemoteRow {
@@ -56,8 +55,8 @@ struct RemoteSection {
     sequence: u64,
     /// Of those three.
     parity: u64,
-    states: Rows<RemoteRow>,
-    claims: Rows<Claimed>,
+    states: Vec<RemoteRow>,
+    claims: Vec<Claimed>,
     left: usize,
     coordinator: Option<Endpoint>,
     is_prepared: bool,
@@ -101,6 +100,7 @@ pub struct RemoteSections {
     /// The first number of each, side by side. A search among the sections themselves would miss the cache at each step.
     firsts: VecDeque<PrepareNumber>,
     len: usize,
+    spares: Vec<(Vec<RemoteRow>, Vec<Claimed>)>,
     /// Empty between uses.
     builder: SectionBuilder,
     postings: Vec<Posting>,
@@ -124,9 +124,10 @@ impl RemoteSections {
 
     #[inline]
     pub fn tidy(&mut self) {
-        while self.open.front().is_some_and(RemoteSection::is_over) {
-            self.open.pop_front();
+        while let Some(over) = self.open.pop_front_if(|it| it.is_over()) {
             self.firsts.pop_front();
+            let lists = (over.states, over.claims);
+            self.spares.extend((self.spares.len() < SPARES_MAX).then_some(lists));
         }
     }
 }
@@ -165,8 +166,9 @@ impl<B: Book> Leader<'_, B> {
         let is_laggard = self.lane.peers.is_laggard(self.lane.turn, from, self.lane.disk_wait);
         let sections = &mut self.leadership.participant.sections;
         let (mut postings, mut odd) = (std::mem::take(&mut sections.postings), vec![]);
-        let (mut states, mut claims) =
-            (Rows::with_capacity(rows.len()), Rows::with_capacity(rows.len()));
+        let (mut states, mut claims) = sections.spares.pop().unwrap_or_default();
+        states.clear();
+        claims.clear();
         let mut lookups = std::mem::take(&mut self.leadership.lookups);
         lookups.wallets.extend(rows.iter().map(|it| it.leg.wallet));
         self.find_all(&mut lookups);
@@ -262,7 +264,7 @@ impl<B: Book> Leader<'_, B> {
         from: Endpoint,
         (head, sequence): (SectionHead, u64),
         watermark: Serial,
-        (states, claims): (Rows<RemoteRow>, Rows<Claimed>),
+        (states, claims): (Vec<RemoteRow>, Vec<Claimed>),
     ) {
         let (rows, left) = (self.leadership.participant.sections.builder.finish(), states.len());
         let first = self.leadership.log_section(head, Some(watermark), &rows);
