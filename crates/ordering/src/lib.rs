@@ -102,6 +102,7 @@ impl TimeOrder {
         Time {
             earliest: self.witness_reading(turn).map_or(Timestamp::ZERO, |own| own.earliest),
             proved: self.proved.time(),
+            lag: Default::default(),
             is_set_back: self.proved.setback.is_some(),
         }
     }

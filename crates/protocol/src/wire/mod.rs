@@ -71,6 +71,8 @@ pub struct Header {
 pub struct Time {
     /// The sender's own, for the receiver's gate. Zero if its clock refuses or is too low.
     pub earliest: Timestamp,
+    /// How far below that lies the time that all regions have passed.
+    pub lag: CompactSpan,
     /// The sender knows that two machines have proved this past.
     pub proved: Timestamp,
     /// The sender's clock has fallen back against its counter, so it bears out no other that has.
@@ -118,6 +120,12 @@ pub struct CompactSpan(u16);
 impl CompactSpan {
     pub const ZERO: Self = Self(0);
     const MICROS: i64 = 125;
+
+    /// For a span of under 8 s.
+    #[inline]
+    pub fn at_least(span: Span) -> Self {
+        Self::from(span + Span::from_micros(Self::MICROS) - Span::NANOSECOND)
+    }
 }
 
 impl From<Span> for CompactSpan {
@@ -148,7 +156,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 84;
+    pub const BYTES: usize = 86;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))
