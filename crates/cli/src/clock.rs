@@ -60,7 +60,7 @@ pub struct MasterArgs {
     #[arg(long)]
     release: bool,
     /// Tell the running master that every region's sources have taken the steps which it has seen, and that the
-    /// masters which it does not hear are off. Then exit. If that is untrue, timestamps can be out of order by the steps.
+    /// masters which it does not hear are off. Then exit. If that is untrue, timestamps can be out of order.
     #[arg(long, conflicts_with = "release")]
     settle: bool,
     /// Listen beyond loopback although the cluster has no secrets.

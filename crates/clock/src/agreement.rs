@@ -47,6 +47,13 @@ pub(crate) fn agreed_offset(offsets: impl Iterator<Item = Span>, liars: usize) -
     range.map_or(Span::ZERO, |it| Timestamp::ZERO.clamp(it.earliest, it.latest) - Timestamp::ZERO)
 }
 
+/// The most that `n` of them each reach.
+pub(crate) fn nth_highest<T: Ord>(n: usize, all: impl Iterator<Item = T>) -> Option<T> {
+    let mut all = Vec::from_iter(all);
+    all.sort_unstable_by(|a, b| b.cmp(a));
+    all.into_iter().nth(n - 1)
+}
+
 fn nth_smallest(heard: &[Interval], n: usize, end: impl Fn(&Interval) -> Timestamp) -> Timestamp {
     let mut ends = [Timestamp::ZERO; SOURCES_MAX];
     let ends = &mut ends[..heard.len()];

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Interval, Span, Timestamp};
 
-use crate::master::{Lags, Status};
+use crate::master::{RegionSet, Status};
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Question {
@@ -22,6 +22,8 @@ pub(crate) struct Answer {
     /// If the master serves, and no report was asked for.
     pub time: Option<Time>,
     pub report: Option<Report>,
+    /// With a report, if the master serves and there are several regions.
+    pub far: Option<FarReport>,
 }
 
 /// Each of the three intervals holds the one before it.
@@ -33,8 +35,44 @@ pub(crate) struct Time {
     pub across_offsets: Interval,
     /// It also holds all that the source has lately said.
     pub cover: Interval,
+    pub far: Far,
     pub offset: Span,
     pub has_lost_source: bool,
+}
+
+/// What a node must know of the other regions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Far {
+    Alone,
+    CutOff,
+    Ordered {
+        /// How far below the interval lies the time that all regions which may answer have passed.
+        below: Span,
+        /// How far above it a stamp must be, in a region that has no lease.
+        above: Span,
+        /// For how long those two hold.
+        lasts: Span,
+        is_in_doubt: bool,
+    },
+}
+
+/// What a master that serves tells those of other regions.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FarReport {
+    pub cover: Interval,
+    /// The other regions that may hold a lease from it, and those to which this report grants one.
+    pub listed: RegionSet,
+    pub granted: RegionSet,
+    /// How far below its cover lies the time that all the listed have passed, if it knows one.
+    pub lag: Option<Span>,
+    pub offset: Span,
+    /// The least and the greatest offset that another master of its region may have.
+    pub offsets: (Span, Span),
+    /// The sum of the sizes of its source's steps, and whether another region may lack the last.
+    pub travel: Span,
+    pub awaits_step: bool,
+    /// The largest step that it can have missed since no region awaited one. `None` while its source steps or is lost.
+    pub unseen: Option<Span>,
 }
 
 /// What masters tell each other.
@@ -56,11 +94,8 @@ pub(crate) struct Report {
     pub restarted: Timestamp,
     /// How far its offset may be from that of another whose source has taken the same steps. `None` without a source.
     pub blindness: Option<Span>,
-    /// The largest step, as another master would measure it, that can lately have hidden in its samples.
-    pub sight: Span,
-    /// As `is_stepping`, for a step of any size.
-    pub is_booking: bool,
-    pub lags: Lags,
+    /// As in a [`FarReport`].
+    pub travel: Span,
     /// How far below and above its own offset those of other masters may be.
     pub spread: (Span, Span),
     /// Its interval if it is live, and otherwise the one that it proposes.

@@ -18,18 +18,26 @@ pub enum Mistake {
     NoCeiling,
     /// A master sets its clock while nodes may hold samples of it.
     NoQuiet,
-    /// A region absorbs a step that another has not seen.
-    AbsorbsAlone,
     /// A region restarts the time without asking the others.
     RestartsAlone,
     /// A master takes all others to have its offset.
     TrustsOffset,
-    /// A region that could not have seen a step is taken to have had it.
-    TrustsTheBlind,
-    /// Each small step is excused, although another region would have seen it.
-    OwesNothing,
-    /// A region allows for having missed only one step of a series.
-    MissesOneStep,
+    /// A reply waits for no other region's clock.
+    WaitsForNoRegion,
+    /// A region answers without a quorum of regions.
+    AnswersAlone,
+    /// A region without a lease stamps by its own clock.
+    AnswersUngranted,
+    /// A region waits for none that it does not hear itself.
+    HeedsOnlyItsOwnList,
+    /// A region is waited for however far its clock is from ours.
+    WaitsForTheWild,
+    /// A region follows its sources however far they leave the other regions.
+    StraysAlone,
+    /// Leased reads and `Now` always go by their own region's clock.
+    NeverInDoubt,
+    /// A region whose offset is like ours is taken to have had our steps.
+    TrustsLikeOffsets,
     /// A node orders by samples whose masters no longer count as liars.
     OldSamples,
 }

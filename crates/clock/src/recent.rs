@@ -34,6 +34,10 @@ impl Recent {
         }
     }
 
+    pub fn shift(&mut self, by: Span) {
+        self.0.iter_mut().for_each(|it| it.interval = it.interval.shifted(by));
+    }
+
     /// Widens `time` to hold all that was added from `since` on.
     pub fn around(&self, time: Interval, since: Monotonic, now: Monotonic) -> Interval {
         let slices = self.0.iter().filter(|it| it.at + SLICE >= since);

@@ -62,7 +62,17 @@ impl World for Simulated {
         let earliest = EPOCH + elapsed;
         let interval = Ok(Interval { earliest, latest: earliest + INTERVAL_WIDTH });
         let (counter, checked_at) = (Monotonic::ZERO + elapsed, Monotonic::ZERO);
-        (self.origin, Reading { counter, interval, cover: None, checked_at, load })
+        (
+            self.origin,
+            Reading {
+                counter,
+                interval,
+                cover: None,
+                regions: Default::default(),
+                checked_at,
+                load,
+            },
+        )
     }
 
     fn resync_clock(&self) {}

@@ -2,7 +2,8 @@
 //! may leave. [`TimeOrder`] holds all of that. It knows nothing of logs or money.
 //!
 //! It rests on one property of the clock: no right clock's cover ends below where another's began earlier.
-//! That holds from a clock's first reading, so a lane that has just started waits for nobody.
+//! That holds from a clock's first reading, so a lane that has just started waits for nobody. Between regions it
+//! holds once the earlier cover is lowered by its *lag*, which the masters measure.
 
 mod gate;
 mod haste;
@@ -14,11 +15,12 @@ mod third_clock;
 use meridian_links::Peers;
 use meridian_model::{Endpoint, GroupId};
 use meridian_protocol::ports::{Reading, Safeguard};
-use meridian_protocol::wire::{Answer, Header, Message, Sequence, Time};
+use meridian_protocol::wire::{Answer, CompactSpan, Header, Message, Sequence, Time};
 use meridian_protocol::{Caller, Turn, timing};
-use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Regions, Span, Timestamp};
 
 use gate::Gate;
+pub use gate::Scope;
 use leap::Leap;
 use proved::Proved;
 use third_clock::ThirdClockRule;
@@ -32,6 +34,8 @@ pub struct TimeOrder {
     pub clock_well_at: Monotonic,
     haste_after: Monotonic,
     pub gate: Gate,
+    /// What a leased read or `Now` waits for. That is all regions while their sources are in doubt.
+    pub local_scope: Scope,
     pub proved: Proved,
     leap: Leap,
     /// Whether the last reading was below the time that is proved past.
@@ -51,6 +55,7 @@ impl Default for TimeOrder {
             clock_well_at: Monotonic::ZERO,
             haste_after: Monotonic::ZERO,
             gate: Gate::default(),
+            local_scope: Scope::OwnRegion,
             proved: Proved::default(),
             leap: Leap::default(),
             is_behind: false,
@@ -70,6 +75,12 @@ impl TimeOrder {
                 self.leap.judge(own, reading.counter, self.proved.time())?;
             }
             self.true_latest = own.latest;
+            (self.gate.lag, self.local_scope) = match reading.regions {
+                Regions::One => (None, Scope::OwnRegion),
+                Regions::CutOff => return Err(ClockRefusal::Unsynchronised),
+                Regions::Several { lag, is_in_doubt: false } => (Some(lag), Scope::OwnRegion),
+                Regions::Several { lag, is_in_doubt: true } => (Some(lag), Scope::AllRegions),
+            };
             let cover = reading.cover.filter(|_| turn.keeps(Safeguard::Cover));
             match own.hull(cover.unwrap_or(own)) {
                 cover if cover.width() <= timing::COVER_MAX => Ok(cover),
@@ -101,8 +112,8 @@ impl TimeOrder {
     pub fn time_to_tell(&self, turn: &Turn) -> Time {
         Time {
             earliest: self.witness_reading(turn).map_or(Timestamp::ZERO, |own| own.earliest),
+            lag: self.gate.lag.map_or(CompactSpan::ZERO, CompactSpan::at_least),
             proved: self.proved.time(),
-            lag: Default::default(),
             is_set_back: self.proved.setback.is_some(),
         }
     }
@@ -115,8 +126,11 @@ impl TimeOrder {
     /// Takes what a frame says of the time. Its reading counts if it is another machine's.
     #[inline]
     pub fn hear_time(&mut self, turn: &Turn, peers: &Peers, from: Endpoint, header: &Header) {
-        let Time { earliest, proved, .. } = header.time;
-        self.proved.raise(proved);
+        let Time { earliest, lag, proved, .. } = header.time;
+        let lag = Span::from(lag);
+        // Another region may be ahead of ours, and its proofs would then stop our clock.
+        let is_far = lag > Span::ZERO && !turn.is_in_our_region(from.node);
+        self.proved.raise(if is_far { proved - lag } else { proved });
         if self.proved.setback.is_some() {
             self.hear_in_setback(turn, peers, from.node, header);
         }
@@ -133,7 +147,7 @@ impl TimeOrder {
             _ => return,
         };
         if self.clock.is_ok() {
-            self.gate.hear(heard, earliest);
+            self.gate.hear(heard, earliest, lag);
         }
         self.proved.hear(heard, earliest);
     }
@@ -141,13 +155,14 @@ impl TimeOrder {
     /// Rule 2 for a request that arrived before frame `since` left: all below this has truly passed.
     #[inline]
     pub fn frontier(&self, turn: &Turn, since: Sequence) -> Timestamp {
-        match self.clock {
-            Ok(own) if self.needs_second_clock(turn) => {
-                own.earliest.min(self.gate.second_earliest(since))
-            }
-            Ok(own) => own.earliest,
-            Err(_) => Timestamp::ZERO,
-        }
+        self.frontier_for(Scope::AllRegions, turn, since)
+    }
+
+    #[inline]
+    pub fn frontier_for(&self, scope: Scope, turn: &Turn, since: Sequence) -> Timestamp {
+        let Ok(own) = self.clock else { return Timestamp::ZERO };
+        let [own, second] = self.gate.passed(scope, own.earliest, since);
+        if self.needs_second_clock(turn) { own.min(second) } else { own }
     }
 
     /// Without sound proofs there can be no floor.

@@ -59,13 +59,14 @@ impl Safeguard {
         ("checksums", Self::Store(StoreSafeguard::Checksums)),
     ];
     /// Those that only the masters' own world is run to miss.
-    pub const OF_MASTERS: [(&str, Self); 8] = [
+    pub const OF_MASTERS: [(&str, Self); 9] = [
+        ("far-wait", Self::Clock(Mistake::WaitsForNoRegion)),
         ("masters-cover", Self::Clock(Mistake::NoCover)),
         ("quorum", Self::Clock(Mistake::SmallQuorum)),
         ("restart-quorum", Self::Clock(Mistake::SmallRestartQuorum)),
         ("ceiling", Self::Clock(Mistake::NoCeiling)),
         ("quiet", Self::Clock(Mistake::NoQuiet)),
-        ("absorbing-together", Self::Clock(Mistake::AbsorbsAlone)),
+        ("doubt", Self::Clock(Mistake::NeverInDoubt)),
         ("restarting-together", Self::Clock(Mistake::RestartsAlone)),
         ("other-offsets", Self::Clock(Mistake::TrustsOffset)),
     ];

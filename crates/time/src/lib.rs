@@ -210,6 +210,21 @@ impl Interval {
     }
 }
 
+/// What a clock knows of the clocks of other regions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Regions {
+    #[default]
+    One,
+    /// Its masters have not lately heard a quorum of regions, so nothing orders its answers with theirs.
+    CutOff,
+    Several {
+        /// How far below its cover lies the time that all regions which may answer have passed.
+        lag: Span,
+        /// Whether another region's cover may miss its own, as after a step of the sources.
+        is_in_doubt: bool,
+    },
+}
+
 /// Why a clock will not tell the time. A refusal carries no interval, so none can be used by mistake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClockRefusal {

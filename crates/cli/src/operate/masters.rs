@@ -14,6 +14,9 @@ pub fn state(cluster: &ClusterFile, answer: Option<&MasterStatus>) -> String {
         Some(it) if cluster.has_time_sources() && !it.has_source => {
             format!("{}, and does not hear its source", it.stage)
         }
+        Some(it) if it.is_cut_off && serves(answer) => {
+            "serves, but hears too few regions for its nodes to answer".into()
+        }
         Some(it) if it.awaits_step && serves(answer) => {
             "serves, and cannot tell that a step of its source has reached every region".into()
         }

@@ -1,7 +1,8 @@
 //! A clock's newest agreement: all that a reader on another thread needs.
 
-use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Regions, Span, Timestamp};
 
+use super::far::AgreedFar;
 use crate::master::UNSEEN_MAX;
 use crate::{Drift, Estimate};
 
@@ -9,8 +10,9 @@ use crate::{Drift, Estimate};
 pub struct Reading {
     /// It holds true time plus the offset.
     pub interval: Interval,
-    /// It holds `interval`. No right clock's cover is ever wholly below an earlier one, so the ledger orders by this.
+    /// It holds `interval`. No right clock's cover is ever wholly below an earlier one of its region, so the ledger orders by this.
     pub cover: Interval,
+    pub regions: Regions,
     /// How far the masters' time is ahead of their sources', which have stepped.
     pub offset: Span,
 }
@@ -25,10 +27,12 @@ pub struct Agreed {
     pub(super) stale_from: Monotonic,
     /// From then on its masters may have set their clocks.
     pub(super) expires: Monotonic,
+    /// With several regions.
+    pub(super) far: Option<AgreedFar>,
 }
 
 impl Agreed {
-    pub const WORDS: usize = 8;
+    pub const WORDS: usize = 12;
 
     #[inline]
     pub fn read(self, now: Monotonic) -> Result<Reading, ClockRefusal> {
@@ -38,14 +42,30 @@ impl Agreed {
         }
         let (earliest, latest) = (interval.earliest - self.reach.0, interval.latest + self.reach.1);
         let unseen = if now < self.stale_from { Span::ZERO } else { UNSEEN_MAX };
-        let cover = Interval { earliest, latest }.widened(unseen);
-        Ok(Reading { interval, cover, offset: self.offset })
+        let mut cover = Interval { earliest, latest }.widened(unseen);
+        let regions = match self.far {
+            None => Regions::One,
+            Some(far) if now >= far.until => Regions::CutOff,
+            Some(far) => {
+                cover.latest = cover.latest.max(interval.latest + far.above);
+                let lag = (cover.earliest - (interval.earliest - far.below)).max(Span::ZERO);
+                Regions::Several { lag, is_in_doubt: far.is_in_doubt || now >= self.stale_from }
+            }
+        };
+        Ok(Reading { interval, cover, regions, offset: self.offset })
     }
 
     /// For publishing through atomics.
     pub fn to_words(self) -> [i64; Self::WORDS] {
-        let Self { estimate: Estimate { at, interval, .. }, offset, reach, stale_from, expires } =
-            self;
+        let Self {
+            estimate: Estimate { at, interval, .. },
+            offset,
+            reach,
+            stale_from,
+            expires,
+            ..
+        } = self;
+        let far = self.far.unwrap_or_default();
         [
             at.as_nanos(),
             interval.earliest.as_nanos(),
@@ -55,12 +75,16 @@ impl Agreed {
             reach.1.as_nanos(),
             stale_from.as_nanos(),
             expires.as_nanos(),
+            self.far.map_or(0, |it| 1 + i64::from(it.is_in_doubt)),
+            far.below.as_nanos(),
+            far.above.as_nanos(),
+            far.until.as_nanos(),
         ]
     }
 
     #[inline]
     pub fn from_words(words: [i64; Self::WORDS]) -> Self {
-        let [at, earliest, latest, offset, below, above, stale_from, expires] = words;
+        let [at, earliest, latest, offset, below, above, stale_from, expires, far @ ..] = words;
         let [earliest, latest] = [earliest, latest].map(Timestamp::from_nanos);
         let (at, interval) = (Monotonic::from_nanos(at), Interval { earliest, latest });
         Self {
@@ -69,6 +93,12 @@ impl Agreed {
             reach: (Span::from_nanos(below), Span::from_nanos(above)),
             stale_from: Monotonic::from_nanos(stale_from),
             expires: Monotonic::from_nanos(expires),
+            far: (far[0] != 0).then(|| AgreedFar {
+                is_in_doubt: far[0] == 2,
+                below: Span::from_nanos(far[1]),
+                above: Span::from_nanos(far[2]),
+                until: Monotonic::from_nanos(far[3]),
+            }),
         }
     }
 }

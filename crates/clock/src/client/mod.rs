@@ -2,8 +2,8 @@
 //!
 //! A master's clock never goes back, and two [strong quorums](Quorums::strong) share an honest master. So what
 //! one such quorum says has passed is never above what a later one says is the latest, whatever the sources do.
-//! Smaller quorums, and those of different regions, may share none. They go by the masters' covers instead,
-//! which hold while the sources step within 5 s of each other.
+//! Smaller quorums may share none. They go by the masters' covers instead, which hold while the sources step within
+//! 5 s of each other. The masters also tell how far other regions' clocks have come (`far`).
 //!
 //! The driver's duties:
 //! 1. Call [`Client::poll_transmit`] with a fresh counter reading until it gives `None`, sending
@@ -16,6 +16,7 @@
 
 mod agreed;
 mod diagnostics;
+mod far;
 mod source;
 
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
@@ -383,7 +384,8 @@ impl Client {
             // The masters' covers allow for drift already. To allow for ours too would add 1.4 ms.
             self.recent.add_with(Drift::NONE, interval, now);
         }
-        let cover = self.recent.around(cover.hull(interval), now - APART_MAX - fresh, now);
+        let mut cover = self.recent.around(cover.hull(interval), now - APART_MAX - fresh, now);
+        let far = self.agree_on_far_regions(interval, &mut cover, now);
         let stale_from = outlived.min(now + fresh);
         let heard = self.sources.iter().filter(|it| it.first_asked(NEVER).is_some());
         let offsets = heard.filter_map(|it| Some(it.last_time()?.offset));
@@ -393,6 +395,7 @@ impl Client {
             reach: (interval.earliest - cover.earliest, cover.latest - interval.latest),
             stale_from,
             expires,
+            far,
         });
     }
 

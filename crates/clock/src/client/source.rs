@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
-use super::{NEVER, SourceOptions};
+use super::far::FarSample;
+use super::{NEVER, SAMPLE_LIFE, SourceOptions};
 use crate::estimate::gap;
-use crate::message::{Answer, Question, Time};
+use crate::message::{Answer, Far, Question, Time};
 use crate::ntp::Reject;
 use crate::requests::{Requests, Trip};
 use crate::signed::{self, ANSWER, QUESTION};
@@ -18,6 +19,7 @@ struct Sample {
     asked: Monotonic,
     /// In the order of [`Time::intervals`].
     said: [Estimate; 3],
+    far: Far,
 }
 
 #[derive(Debug, Default)]
@@ -88,7 +90,7 @@ impl Source {
                 self.samples.pop_front();
             }
             let said = [interval, across_offsets, cover];
-            self.samples.push_back(Sample { asked: trip.sent, said });
+            self.samples.push_back(Sample { asked: trip.sent, said, far: time.far });
             self.round_trip = Some(trip.on_the_way());
         }
         self.last_answer = Some((received, time));
@@ -109,6 +111,36 @@ impl Source {
                 latest: a[kind].latest.min(b[kind].latest),
             })
         })
+    }
+
+    /// What it has lately said of the other regions. A slow answer does not count beside a quicker one.
+    pub fn far(&self, now: Monotonic) -> Option<FarSample> {
+        let [best, _, cover] = self.intervals(NEVER, now)?;
+        let of = |sample: &Sample| {
+            let (below, above, lasts, is_in_doubt) = match sample.far {
+                Far::Alone => (Span::ZERO, Span::ZERO, SAMPLE_LIFE, false),
+                Far::CutOff => return None,
+                Far::Ordered { below, above, lasts, is_in_doubt } => {
+                    (below, above, lasts, is_in_doubt)
+                }
+            };
+            let said = sample.said[0].project(now);
+            let latest = if above > Span::ZERO { said.latest + above } else { best.latest };
+            Some(FarSample {
+                bounds: Interval { earliest: said.earliest - below.max(Span::ZERO), latest },
+                until: sample.asked + lasts.min(SAMPLE_LIFE),
+                local: (!is_in_doubt).then_some(cover.earliest),
+            })
+        };
+        let newest = of(self.samples.iter().max_by_key(|it| it.asked)?)?;
+        let lasting =
+            self.samples.iter().filter_map(of).filter(|it| it.lasts_like(newest.until, now));
+        let narrowest = lasting.min_by_key(|it| it.bounds.width())?;
+        Some(FarSample { local: newest.local, ..narrowest })
+    }
+
+    pub fn tells_of_far_regions(&self) -> bool {
+        self.samples.back().is_some_and(|it| it.far != Far::Alone)
     }
 
     /// What its newest answer says of its own source's time.

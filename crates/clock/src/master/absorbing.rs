@@ -1,22 +1,19 @@
 //! When a master may give its offset back, and what its cover must hold until then.
 //!
 //! Within its region it goes by what it measures: it leaves no master behind that could tell the time together with liars.
-//! `models/lead.pml` has that rule. Far samples are too wide for it, and a step may reach a region
-//! any time later. Like offsets do not show that it has: a region may have been blind to it, or have copied
-//! its offset from afar. So a master keeps each step in its `lags` until nothing else explains the other regions'
-//! offsets, and no offset shrinks before every region has cleared its own. Lags of a few milliseconds can seldom be
-//! ruled out, so they are excused, and every cover holds them instead. `models/late.pml` has these rules,
-//! and `series` those that keep such steps from adding up.
+//! `models/lead.pml` has that rule. Order between regions does not depend on their offsets. But regions that part are in
+//! [doubt](super::doubt), and their transfers wait longer. So they give their offsets back in step.
 
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Interval, Monotonic, Span};
 
-use super::Master;
-use super::lags::{EXCUSED_MAX, Lags, NO_LAG, Range, around, common, hull, negated, shifted};
+use super::doubt::OFFSETS_APART_MAX;
+use super::far::FarRegion;
 use super::peers::Region;
-use crate::agreement::agreed_by;
+use super::source::Range;
+use super::{Master, UNSEEN_MAX};
+use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow};
 use crate::message::Report;
-use crate::planted::Mistake;
 
 /// How fast an offset is given back.
 pub const ABSORB_PPM: i64 = 100;
@@ -27,21 +24,21 @@ const ALIKE: Span = LEAD_MAX.ppm(2_000_000);
 const FAR_MARGIN_MAX: Span = Span::from_millis(2);
 
 impl Master {
-    /// What its cover always adds. Any two such margins hold a step that is too small to count as a lag,
-    /// and the error in measuring it, or the most that any region has excused.
+    /// What its cover adds with several regions. Any two such margins hold a step that is too small to count,
+    /// the error in measuring it, and the difference of their offsets.
     pub(super) fn far_margin(&self, now: Monotonic) -> Span {
-        let has_far = self.links.iter().any(|it| it.peer.region != self.region());
         let width = self.source.width(now).unwrap_or(FAR_MARGIN_MAX);
-        let Lags { excused, excused_anywhere, .. } = self.source.lags;
-        let half = excused.max(excused_anywhere).ppm(500_000).min(EXCUSED_MAX);
-        (width + LEAD_MAX).min(FAR_MARGIN_MAX).max(half + LEAD_MAX) * i64::from(has_far)
+        let margin =
+            (width + LEAD_MAX).min(FAR_MARGIN_MAX) + self.offsets_apart.unwrap_or_default();
+        margin * i64::from(self.all_regions().len() > 1)
     }
 
     /// The operator's word that the sources of all regions have taken the steps which this master has seen,
     /// and that the masters which it does not hear are down.
     pub fn settle(&mut self) {
-        (self.source.lags, self.is_unsaved) = (Lags::default(), true);
+        (self.source.steps.awaited, self.is_unsaved) = (Span::ZERO, true);
         self.take_the_silent_as_down();
+        self.do_without_silent_regions();
     }
 
     /// If enough masters of our region keep up with us, the offsets at which our interval would hold theirs,
@@ -60,98 +57,55 @@ impl Master {
         Some((offset + (theirs.earliest - own.earliest), offset + (theirs.latest - own.latest)))
     }
 
-    pub(super) fn absorb(&mut self, regions: &[Region], elapsed: Span, now: Monotonic) {
+    pub(super) fn absorb(
+        &mut self,
+        ours: &Region,
+        far: &[FarRegion],
+        elapsed: Span,
+        now: Monotonic,
+    ) {
         let (offset, blindness) = (self.source.offset, self.source.blindness(now));
-        // What our offset is, less theirs, as far as the two can tell.
-        let apart = |it: &Report| {
-            let (ours, theirs) = blindness.zip(it.blindness).filter(|_| it.is_live)?;
-            Some(around(it.status.offset - offset, ours + theirs + ALIKE))
+        let is_alike = |it: &Report| {
+            let both = blindness.zip(it.blindness).filter(|_| it.is_live);
+            both.is_some_and(|(ours, theirs)| {
+                (it.status.offset - offset).abs() <= ours + theirs + ALIKE
+            })
         };
-        let is_alike =
-            |it: &Report| apart(it).is_some_and(|it| it.0 <= Span::ZERO && Span::ZERO <= it.1);
-        let lags = self.source.lags;
-        // By the quorum that rules out the most.
-        let left_in = |region: &Region| {
-            let alike = region.reports.iter().filter(|it| is_alike(it));
-            let mut each = Vec::from_iter(alike.filter_map(apart).map(|it| lags.left(it)));
-            each.sort_by_key(|it| it.1 - it.0);
-            Some(each.get(..region.quorums.time)?.iter().copied().fold(NO_LAG, hull))
-        };
-        let left = regions[1..].iter().try_fold(NO_LAG, |all, it| Some(hull(all, left_in(it)?)));
-        let left = if self.planted.is(Mistake::TrustsTheBlind) { Some(NO_LAG) } else { left };
-        if let Some(left) = left.map(|it| it.1 - it.0).filter(|&it| it <= EXCUSED_MAX) {
-            self.source.lags = lags.excusing(left, self.source.doubt);
+        let alike = || ours.reports.iter().filter(|it| is_alike(it));
+        if alike().count() >= ours.quorums.time {
+            if self.is_calm(ours, far) {
+                self.source.see_again(alike().map(|it| it.status.offset), now);
+            }
+            if ours.is_all_heard() && ours.live().all(is_alike) {
+                self.source.compare(alike(), ALIKE);
+            }
         }
-        self.collect_owed(&regions[1..], is_alike, now);
-        self.heed_the_excused(regions);
-
-        let reports = || regions.iter().flat_map(|it| &it.reports);
-        let offsets = || reports().filter(|it| is_alike(it)).map(|it| it.status.offset);
-        let has_settled = |region: &Region| {
-            region.count(|it| is_alike(it) && it.lags.is_empty()) >= region.quorums.time
-        };
-        let is_settled = self.source.lags.is_empty() && regions.iter().all(has_settled);
-        if is_settled {
-            self.source.see_again(offsets(), now);
-        }
-        let is_agreed = is_settled && regions.iter().all(Region::is_all_heard);
-        if is_agreed && reports().all(|it| is_alike(it) || !it.is_live) {
-            self.source.compare(reports().filter(|it| is_alike(it)), ALIKE);
-        }
-        let mut most = elapsed.ppm(ABSORB_PPM);
-        let may_absorb = is_agreed || regions.len() == 1 || self.planted.is(Mistake::AbsorbsAlone);
-        let followers = self.offsets_of_followers(&regions[0], now).filter(|_| may_absorb);
-        self.is_absorbing = followers.is_some();
-        if regions.len() > 1 {
-            let behind = offsets().map(|it| (it - offset) * offset.as_nanos().signum()).max();
-            most = most.min(LEAD_MAX - behind.unwrap_or_default()).max(Span::ZERO);
-        }
-        if let Some(followers) = followers {
+        let most = far.iter().try_fold(elapsed.ppm(ABSORB_PPM), |most, it| {
+            Some(most.min(self.room_beside(it, now)?))
+        });
+        let absorbs = most.and_then(|most| Some((most, self.offsets_of_followers(ours, now)?)));
+        self.is_absorbing = absorbs.is_some();
+        if let Some((most, followers)) = absorbs {
             self.source.absorb(most, followers);
         }
     }
 
-    /// Two regions that each lack some of a third's steps may be as far apart as from that one.
-    fn heed_the_excused(&mut self, regions: &[Region]) {
-        let excused_in = |region: &Region| region.borne_out(|it| it.lags.excused);
-        let most = regions.iter().filter_map(excused_in).max().unwrap_or_default();
-        let kept = &mut self.source.lags.excused_anywhere;
-        *kept = if regions.iter().all(Region::is_all_heard) { most } else { most.max(*kept) };
-    }
-
-    /// Our source may or may not have taken a step that we were blind to. So our cover must hold these offsets beside ours.
-    pub(super) fn offsets_in_doubt(
-        &self,
-        far: &[Region],
-        offset: Span,
-        blindness: Span,
-        now: Monotonic,
-    ) -> Range {
-        // The offsets that would give us the time of that master.
-        let offsets = |it: &Report| -> Range {
-            let copied = around(Span::ZERO, it.blindness.unwrap_or_default());
-            let theirs = it.lags.with_owed().flat_map(|it| [Some(it), common(negated(it), copied)]);
-            let unseen = around(offset, blindness + LEAD_MAX + it.lags.booked_late());
-            // Its sample bounds them too, however blind we were.
-            let sampled = it.time.zip(self.source.time(now)).map(|(theirs, ours)| {
-                (theirs.earliest - ours.latest, theirs.latest - ours.earliest)
-            });
-            let reach = match sampled {
-                Some(sampled) if self.may_miss_a_series(it, blindness) => Some(sampled),
-                sampled => common(unseen, sampled.unwrap_or(unseen)),
-            };
-            let lags = theirs.flatten().chain(self.source.lags.ranges().map(negated));
-            lags.flat_map(|lag| [lag, (Span::ZERO, Span::ZERO)])
-                .map(|lag| shifted(lag, it.status.offset))
-                .filter_map(|it| common(it, reach?))
-                .fold((offset, offset), hull)
-        };
-        let zero = Timestamp::ZERO;
-        let borne_out = far.iter().filter_map(|region| {
-            let each = region.reports.iter().map(offsets);
-            let each = each.map(|it| Interval { earliest: zero + it.0, latest: zero + it.1 });
-            agreed_by(region.quorums.time, &Vec::from_iter(each))
-        });
-        borne_out.map(|it| (it.earliest - zero, it.latest - zero)).fold((offset, offset), hull)
+    /// How much we may give back before that region has. None while it is unheard or lacks a step that it would see,
+    /// or if we would provably leave it.
+    fn room_beside(&self, region: &FarRegion, now: Monotonic) -> Option<Span> {
+        let (offset, sign) = (self.source.offset, self.source.offset.as_nanos().signum());
+        let apart = gap(self.source.time(now)?.shifted(offset), region.cover()?);
+        let offsets = Vec::from_iter(region.fresh_reports().map(|it| it.offset));
+        let theirs = agreed_offset(offsets.iter().copied(), region.liars);
+        let is_far = (theirs - offset).abs() > UNSEEN_MAX;
+        if offsets.len() < region.to_absorb
+            || apart.is_some_and(|it| it * sign > Span::ZERO)
+            || is_far && self.source.steps.is_awaited()
+        {
+            return None;
+        }
+        let alike = offsets.into_iter().filter(|&it| (it - offset).abs() <= OFFSETS_APART_MAX);
+        let lead = alike.chain((!is_far).then_some(theirs)).map(|it| (it - offset) * sign).max();
+        Some((LEAD_MAX - lead.unwrap_or_default()).max(Span::ZERO))
     }
 }

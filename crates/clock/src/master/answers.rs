@@ -5,7 +5,7 @@ use meridian_time::{Interval, Monotonic, Reminder, Span};
 use super::absorbing::LEAD_MAX;
 use super::{Master, SLEW_PPM, Stage, Status, UNSEEN_MAX};
 use crate::estimate::is_narrow;
-use crate::message::{Answer, Question, Report, Time, Witness};
+use crate::message::{Answer, FarReport, Question, Report, Time, Witness};
 use crate::ntp::{self, Key, Reject};
 
 use crate::signed::{self, ANSWER, QUESTION};
@@ -64,7 +64,10 @@ impl Master {
         let time = used_for.and_then(|it| self.time(it, now));
         let time = time.map(|it| it.map(|it| said(left, it)));
         let report = used_for.is_none().then(|| self.report(now).map(|it| said(left, it)));
-        let answer = Answer { nonce, held: left - received, time, report };
+        let far =
+            report.filter(|_| self.all_regions().len() > 1).and_then(|_| self.far_report(now));
+        let far = far.map(|it| FarReport { cover: said(left, it.cover), ..it });
+        let answer = Answer { nonce, held: left - received, time, report, far };
         let answer = signed::encode(ANSWER, &answer, key);
         if let Some((machine, reading)) = asker {
             self.hear_node(machine, reading, Key::id_in(datagram), received);
@@ -90,7 +93,7 @@ impl Master {
         self.line?.read(now).filter(|it| it.latest <= self.durable.0)
     }
 
-    fn time(&self, used_for: Span, now: Monotonic) -> Option<Time> {
+    pub(super) fn time(&self, used_for: Span, now: Monotonic) -> Option<Time> {
         let clock = self.serving_clock(now)?;
         let interval = self.interval(clock, now);
         let others = self.source.across_offsets(now);
@@ -99,15 +102,14 @@ impl Master {
         let (below, above) = self.peers_reach;
         let peers =
             Interval { earliest: interval.earliest - below, latest: interval.latest + above };
+        let cover = self.source.cover(used_for, now).unwrap_or(peers);
+        let cover = cover.hull(across_offsets.widened(LEAD_MAX.ppm(500_000)));
+        let cover = cover.widened(self.far_margin(now));
         Some(Time {
             interval,
             across_offsets,
-            cover: self
-                .source
-                .cover(used_for, now)
-                .unwrap_or(peers)
-                .hull(across_offsets.widened(LEAD_MAX.ppm(500_000)))
-                .widened(self.far_margin(now)),
+            cover,
+            far: self.far(interval, cover, now),
             offset: self.source.offset,
             has_lost_source: self.faults.lost_reference.is_some()
                 || self.options.has_source && self.source.blindness(now).is_none(),
@@ -119,7 +121,8 @@ impl Master {
             stage: if self.serving_clock(now).is_some() { Stage::Serving } else { self.stage },
             offset: self.source.offset,
             is_absorbing: self.is_absorbing,
-            awaits_step: !self.source.lags.is_empty(),
+            awaits_step: self.source.steps.is_awaited() && self.all_regions().len() > 1,
+            is_cut_off: self.order.is_none() && self.all_regions().len() > 1,
             has_source: self.source.blindness(now).is_some(),
             ceiling: self.durable.0,
             masters: self.digest_of_our_region(),
@@ -148,9 +151,7 @@ impl Master {
             floor: self.floor(),
             restarted: self.durable.1,
             blindness: self.source.blindness(now),
-            sight: self.source.sight(),
-            is_booking: self.source.is_booking(now),
-            lags: self.source.lags,
+            travel: self.source.steps.travel,
             spread: self.source.spread(),
             time: live.map(|it| self.interval(it, now)).or(proposed),
             witness,

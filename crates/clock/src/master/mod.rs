@@ -5,6 +5,7 @@
 //! 3. Its answer holds both its clock and its source's time plus the offset (`answers`).
 //! 4. It answers only below a ceiling on its disk, which rises only while a quorum is near.
 //! 5. It sets its clock only after a silence, and only above its ceiling (`setting`).
+//! 6. It tells its nodes how far the clocks of other regions have come (`far`, `leases`, `doubt`).
 //!
 //! The driver's duties:
 //! 1. Call [`Master::tick`] when that asks for it, and then send what [`Master::poll_transmit`] gives.
@@ -13,14 +14,16 @@
 
 mod absorbing;
 mod answers;
+mod doubt;
+mod far;
 mod faults;
-mod lags;
+mod leases;
 mod line;
 mod mending;
 mod peers;
 mod retired;
 mod saved;
-mod series;
+mod saved_v1;
 mod setting;
 mod source;
 mod status;
@@ -39,7 +42,8 @@ use crate::reminders::{self, Counts};
 use crate::{Estimate, Fault};
 pub use absorbing::ABSORB_PPM;
 use faults::Faults;
-pub(crate) use lags::Lags;
+pub(crate) use leases::RegionSet;
+use leases::{Leases, REGIONS_MAX};
 use line::Line;
 pub use line::SLEW_PPM;
 use peers::Link;
@@ -60,7 +64,7 @@ const NEAR: Span = Span::from_millis(5);
 const TICK: Span = Span::from_millis(100);
 /// While it starts, or seeks a time together with others.
 const QUICK_TICK: Span = Span::from_millis(15);
-const FAR_POLL: Span = Span::from_millis(900);
+const FAR_POLL: Span = Span::from_millis(450);
 
 #[derive(Clone, Debug)]
 pub struct Peer {
@@ -105,6 +109,8 @@ impl MasterOptions {
             return Err("a master must be among the masters".into());
         } else if self.masters.iter().any(|it| size(it) > SOURCES_MAX) {
             return Err(format!("a region has at most {SOURCES_MAX} masters"));
+        } else if self.masters.iter().any(|it| it.region >= REGIONS_MAX) {
+            return Err(format!("regions are numbered below {REGIONS_MAX}"));
         }
         Ok(())
     }
@@ -120,6 +126,10 @@ pub struct Master {
     /// Whether a quorum has kept this line.
     is_witness: bool,
     source: Source,
+    leases: Leases,
+    order: Option<far::Order>,
+    /// How far other regions' offsets are from ours. `None` in doubt.
+    offsets_apart: Option<Span>,
     /// Without a source: how far the near masters are below and above its clock.
     peers_reach: (Span, Span),
     /// These three are as in [`Saved`], but may not be on the disk yet.
@@ -164,7 +174,8 @@ impl Master {
     /// `saved` is `None` if its file is missing or damaged.
     pub fn new(mut options: MasterOptions, saved: Option<Saved>, now: Monotonic) -> Self {
         assert_eq!(options.validate(), Ok(()));
-        let Saved { ceiling, host, restarted, offset, lags, running } = saved.unwrap_or_default();
+        let Saved { ceiling, host, restarted, offset, steps, leases, running } =
+            saved.unwrap_or_default();
         let (spread, doubt) =
             running.as_ref().map(|it| (it.source.spread(), it.source.doubt)).unwrap_or_default();
         let running = running.filter(|it| it.boot == options.boot);
@@ -174,16 +185,25 @@ impl Master {
         let mut source = Source::default();
         source.set_offset(offset, spread);
         source.doubt = doubt;
-        source.lags = lags;
+        source.steps = steps;
         let (line, is_witness) =
             (running.as_ref().map(|it| it.line), running.as_ref().is_some_and(|it| it.is_witness));
-        let source = running.map_or(source, |it| it.source);
+        let ran_past = line.and_then(|it| it.read(now)).map(|it| it.earliest - ceiling);
+        let answered = now - ran_past.unwrap_or_default().max(Span::ZERO).ppm(999_000);
+        let (source, samples) =
+            running.map_or((source, Default::default()), |it| (it.source, it.samples));
+        let regions = options.masters.iter().map(|it| it.region).collect();
+        let leases =
+            Leases::new(leases, samples, (options.masters[options.me].region, regions), answered);
         Self {
             links: options.masters.drain(..).map(Link::new).collect(),
             rng: SmallRng::seed_from_u64(options.seed),
             line,
             is_witness,
             source: if options.has_source { source } else { Source::default() },
+            leases,
+            order: None,
+            offsets_apart: None,
             peers_reach: Default::default(),
             host,
             ceiling,
@@ -236,6 +256,9 @@ impl Master {
     /// has it may then restart the time.
     pub fn release(&mut self) {
         self.is_released = self.live_line(self.ticked).is_none();
+        if self.is_released {
+            self.do_without_silent_regions();
+        }
     }
 
     /// Returns after how much real time it is to be called again.
@@ -254,21 +277,22 @@ impl Master {
             self.quiet_from = now;
         }
 
-        let regions = self.regions(now);
+        let (regions, far) = (self.regions(now), self.far_regions(now));
         match self.live_line(now) {
             _ if self.is_retired(&regions[1..]) => self.retire(now),
-            Some(line) => self.steer(line, &regions, elapsed.clamp(Span::ZERO, AHEAD), now),
+            Some(line) => {
+                self.steer(line, &regions[0], &far, elapsed.clamp(Span::ZERO, AHEAD), now)
+            }
             None => self.seek_time(&regions, system_time, now),
         }
-        let (offset, blindness) = (self.source.offset, self.source.blindness_so_far(now));
-        self.source.allow_for(self.offsets_in_doubt(&regions[1..], offset, blindness, now));
-        self.allow_for_the_unheard(&regions[1..]);
+        self.order_regions(&far, now);
+        self.weigh_doubt(&regions[0], &far, now);
         if self.planted.is(Mistake::TrustsOffset) {
             self.source.set_offset(self.source.offset, Default::default());
         }
         let (region, me) = (self.region(), self.options.me);
         let is_serving = self.status(now).stage == Stage::Serving;
-        let far_poll = if is_serving { FAR_POLL } else { TICK };
+        let far_poll = if is_serving && self.order.is_some() { FAR_POLL } else { TICK };
         for (place, link) in self.links.iter_mut().enumerate() {
             let is_recent = link.asked.is_some_and(|it| (it..it + far_poll).contains(&now));
             link.is_due = place != me && (link.peer.region == region || !is_recent);
@@ -315,18 +339,21 @@ impl Master {
             host: self.host,
             restarted: self.restarted,
             offset: self.source.offset,
-            lags: self.source.lags,
+            steps: self.source.steps,
+            leases: self.leases.write(self.ticked),
             running: self.line.map(|line| Running {
                 boot: self.options.boot,
                 line,
                 is_witness: self.is_witness,
                 source: self.source.clone(),
+                samples: self.leases.samples.clone(),
             }),
         })
     }
 
     pub fn saved(&mut self, saved: &Saved) {
         self.durable = (saved.ceiling, saved.restarted);
+        self.leases.saved(saved.leases);
     }
 
     /// At a start, with the records of the nodes' counts that the last process has left.

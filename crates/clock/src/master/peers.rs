@@ -2,6 +2,7 @@
 
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
+use super::far::Heard;
 use super::source::UNSEEN_MAX;
 use super::{Master, NEAR, Peer, ask_status, is_near, retired};
 use crate::agreement::{agreed_by, agreed_offset};
@@ -30,6 +31,7 @@ pub(super) struct Link {
     pub asked: Option<Monotonic>,
     pub is_due: bool,
     heard: Option<(Trip, Report)>,
+    pub far: Option<Heard>,
     /// How often it has been asked since it last was live and near our own clock.
     asked_since_near: u32,
     /// Whether it has then at once been far from that.
@@ -46,6 +48,7 @@ impl Link {
             asked: None,
             is_due: false,
             heard: None,
+            far: None,
             asked_since_near: u32::MAX,
             has_leapt: false,
             is_stated_down: false,
@@ -62,6 +65,10 @@ impl Link {
     pub fn leapt(&self, now: Monotonic) -> Option<Report> {
         let is_news = self.has_leapt && self.asked_since_near <= LEAP_KEPT;
         self.report(now, FRESH).filter(|it| is_news && it.is_live)
+    }
+
+    pub fn answers(&self, now: Monotonic) -> bool {
+        self.report(now, FRESH_FROM_AFAR).is_some()
     }
 
     pub fn forget_leap(&mut self) {
@@ -92,13 +99,6 @@ pub(super) struct Region {
 impl Region {
     pub fn count(&self, counts: impl Fn(&Report) -> bool) -> usize {
         self.reports.iter().filter(|it| counts(it)).count()
-    }
-
-    /// The most that an honest master says, or less.
-    pub fn borne_out(&self, said: impl Fn(&Report) -> Span) -> Option<Span> {
-        let mut each = Vec::from_iter(self.reports.iter().map(said));
-        each.sort_unstable_by(|a, b| b.cmp(a));
-        each.get(self.liars).copied()
     }
 
     pub fn live(&self) -> impl Iterator<Item = &Report> {
@@ -190,8 +190,7 @@ impl Master {
 
     pub(super) fn take_the_silent_as_down(&mut self) {
         for (place, link) in self.links.iter_mut().enumerate() {
-            link.is_stated_down =
-                place != self.options.me && link.report(self.ticked, FRESH_FROM_AFAR).is_none();
+            link.is_stated_down = place != self.options.me && !link.answers(self.ticked);
         }
     }
 
@@ -222,13 +221,17 @@ impl Master {
         let clock = self.live_line(received).and_then(|it| it.read(received));
         let link = self.links.iter_mut().find(|it| it.requests.is_open(nonce));
         let link = link.ok_or(Reject::Unsolicited)?;
-        let Answer { held, report, .. } = signed::decode(ANSWER, datagram, link.peer.key.as_ref())?;
+        let Answer { held, report, far, .. } =
+            signed::decode(ANSWER, datagram, link.peer.key.as_ref())?;
         let trip = Trip { sent: link.requests.close(nonce)?, received, held };
         let report = report.ok_or(Reject::Malformed)?;
         link.is_stated_down = false;
         let carry = |it| trip.carry(it, Drift::UNDER_MASTERS).map(|it| it.interval);
         for said in [report.time, report.wish, report.witness.map(|it| it.time)] {
             said.map(carry).transpose()?;
+        }
+        if let Some(far) = far.filter(|_| link.peer.region != region) {
+            Heard::take(&mut link.far, trip, far, region);
         }
         let is_slow = link.peer.region == region && trip.on_the_way() > ROUND_TRIP_MAX;
         let is_overtaken = link.heard.is_some_and(|it| (trip.sent..received).contains(&it.0.sent));

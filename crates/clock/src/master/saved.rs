@@ -3,11 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Span, Timestamp};
 
-use super::lags::Lags;
+use super::doubt::Steps;
+use super::leases::{Samples, SavedLeases};
 use super::line::Line;
+use super::saved_v1::SavedV1;
 use super::source::Source;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Saved {
@@ -18,7 +20,8 @@ pub struct Saved {
     /// It has agreed to restart the time above this, and so follows no clock that last served below it.
     pub(super) restarted: Timestamp,
     pub(super) offset: Span,
-    pub(super) lags: Lags,
+    pub(super) steps: Steps,
+    pub(super) leases: SavedLeases,
     pub(super) running: Option<Running>,
 }
 
@@ -29,6 +32,7 @@ pub(super) struct Running {
     pub line: Line,
     pub is_witness: bool,
     pub source: Source,
+    pub samples: Samples,
 }
 
 impl Saved {
@@ -42,7 +46,11 @@ impl Saved {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (body, checksum) = bytes.split_last_chunk()?;
         let is_whole = crc32fast::hash(body).to_le_bytes() == *checksum;
-        borsh::from_slice(body.strip_prefix(&[VERSION]).filter(|_| is_whole)?).ok()
+        match body.split_first().filter(|_| is_whole)? {
+            (&VERSION, state) => borsh::from_slice(state).ok(),
+            (1, state) => borsh::from_slice::<SavedV1>(state).ok().map(Self::from),
+            _ => None,
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use super::line::Line;
 use super::peers::Region;
 use super::source::{Doubts, UNSEEN_MAX};
-use super::{Lags, Master, NEAR, QUIET, Stage, is_near};
+use super::{Master, NEAR, QUIET, Stage, is_near};
 use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow, overlap};
 use crate::message::{Report, Witness};
@@ -60,11 +60,7 @@ impl Master {
             }
         }
         self.wish = None;
-        let proposal = self.propose(regions, system, now).and_then(|mut it| {
-            // The far regions may be out of reach by the time that it is taken.
-            let Doubts { spread, blindness, .. } = &mut it.doubts;
-            let (least, most) = self.offsets_in_doubt(&regions[1..], it.offset, *blindness, now);
-            *spread = (spread.0.max(it.offset - least), spread.1.max(most - it.offset));
+        let proposal = self.propose(regions, system, now).and_then(|it| {
             let by = self.floor() - it.time.interval.middle();
             if by > Span::ZERO { Err(Stage::BelowFloor { by }) } else { Ok(it) }
         });
@@ -178,8 +174,7 @@ impl Master {
                     (time.latest - ours.earliest).max(ours.latest - time.earliest);
             }
             let heeded = least_doubtful(keepers, ours.liars + 1);
-            let doubts = Doubts { lags: Lags::default(), ..it.after(heeded, UNSEEN_MAX).doubts };
-            Ok(Proposal { far, doubts, ..it })
+            Ok(Proposal { far, ..it.after(heeded, UNSEEN_MAX) })
         } else if is_patient && !ours.is_all_heard() || far.iter().any(|it| it.time().is_some()) {
             Err(Stage::NoQuorum)
         } else {

@@ -8,9 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span};
 
 use super::Status;
-use super::lags::{Lags, Range, hull};
+use super::doubt::Steps;
 use super::peers::FRESH_FROM_AFAR;
-use super::series::Series;
 use crate::estimate::{is_narrow, overlap};
 use crate::message::Report;
 use crate::recent::{APART_MAX, Recent};
@@ -26,34 +25,33 @@ const NEWS_MAX: Span = Span::from_nanos(APART_MAX.as_nanos() + FRESH_FROM_AFAR.a
 const POLL_DRIFT: Span = Span::from_micros(200);
 /// A master that has not heard its source for this long says so.
 const LOST_AFTER: Span = Span::from_millis(1_500);
+/// A step that comes within this of another is part of it.
+const SUCCESSION: Span = Span::from_secs(2);
+
+/// From the least to the greatest.
+pub(super) type Range = (Span, Span);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Source {
     /// Its newest sample, or an earlier one that lies within that.
-    known: Option<Estimate>,
+    pub known: Option<Estimate>,
     /// All that it has said since its last step, taken together. This shows steps that are each too small to see.
-    together: Option<Estimate>,
+    pub together: Option<Estimate>,
     /// When it last took a step that was more than a slip, and any at all.
-    stepped: Option<Monotonic>,
-    slipped: Option<Monotonic>,
+    pub stepped: Option<Monotonic>,
+    pub slipped: Option<Monotonic>,
+    /// When one last counted among its `steps`.
+    pub counted: Option<Monotonic>,
     /// How far the master's time is ahead of the source's.
     pub offset: Span,
     /// The least and the greatest offset that another master may have in its place.
-    others: Range,
-    pub lags: Lags,
+    pub others: Range,
+    pub steps: Steps,
     /// How far the offset may be from that of a master which has booked the same steps.
     pub doubt: Span,
-    /// The sample that showed its last step, and the most that `doubt` need be after the steps so far.
-    #[borsh(skip)]
-    stairs: Option<(Estimate, Span)>,
     /// The largest step that it can have missed since `turned`, and in the spell before.
-    missed: [Span; 2],
-    turned: Option<Monotonic>,
-    /// As `missed`, but by how far its samples have really moved.
-    hidden: [Span; 2],
-    /// The most that a far region could miss when all were last heard, and the steps up to that which it has not booked.
-    pub far_sight: Span,
-    pub hideable: Series,
+    pub missed: [Span; 2],
+    pub turned: Option<Monotonic>,
     /// As `missed`, since the master last served.
     pub unwatched: Span,
     /// What it has lately said, plus any of those offsets.
@@ -74,15 +72,9 @@ impl Source {
         };
         if let Some(step) = step {
             let error = before.error_bound() + said.error_bound();
-            let most = self.doubt_after_stairs(sample, step, error);
-            self.book(step * -1, error);
-            (self.doubt, self.stairs) = (self.doubt.min(most), Some((sample, most)));
+            self.book(step * -1, error, now);
             self.stepped = (step.abs() > SLIP_MAX).then_some(now).or(self.stepped);
             self.slipped = Some(now);
-            self.lags = self.lags.owing(step, error).after(step);
-            if step.abs() <= self.far_sight {
-                self.hideable = self.hideable.after(step, error);
-            }
         }
         let is_kept = step.is_none() && self.known.is_some() && said.hull(before) == said;
         if !is_kept {
@@ -90,8 +82,6 @@ impl Source {
             let missed = before.width() + said.width();
             (self.missed[0], self.unwatched) =
                 (self.missed[0].max(missed), self.unwatched.max(missed));
-            let moved = (said.latest - before.earliest).max(before.latest - said.earliest);
-            self.hidden[0] = self.hidden[0].max(moved * i64::from(step.is_none()));
         }
         self.known = Some(Estimate { interval: if is_kept { before } else { said }, ..sample });
         self.together = Some(Estimate {
@@ -102,27 +92,14 @@ impl Source {
         step
     }
 
-    /// Each step is measured from about where the last one ended, so the errors of the samples between them cancel.
-    /// What adds up is how far the source has moved unbooked, and the counter's drift.
-    fn doubt_after_stairs(&self, sample: Estimate, step: Span, error: Span) -> Span {
-        let Some((last, most)) = self.stairs else {
-            // It may also miss a step before the first, and one after the last.
-            return self.doubt + error + (error * 2).max(self.missed[0]).max(self.missed[1]);
-        };
-        let (said, ended) = (sample.interval, last.project(sample.at));
-        let unbooked = (said.middle() - ended.middle() - step).abs();
-        let drift = ended.error_bound() - last.interval.error_bound();
-        let widened = (said.width() - last.interval.width()).max(Span::ZERO);
-        most + unbooked + drift + widened * 2
-    }
-
     /// Adds `by` to the offset, where the right amount is known only within `error`.
-    pub fn book(&mut self, by: Span, error: Span) {
+    pub fn book(&mut self, by: Span, error: Span, now: Monotonic) {
         let spread = self.spread();
         self.offset += by;
         self.doubt += error;
-        // The errors of steps cancel only while nothing else moves the offset.
-        self.stairs = None;
+        if self.steps.add(by, self.is_mid_step(now)) {
+            self.counted = Some(now);
+        }
         let (mut least, mut most) = (self.others.0 + by - error, self.others.1 + by + error);
         if by.abs() <= UNSEEN_MAX + error {
             (least, most) = (least.min(self.others.0), most.max(self.others.1));
@@ -138,16 +115,17 @@ impl Source {
     /// Moves the offset, and all those that it allows for.
     pub fn shift(&mut self, by: Span) {
         self.set_offset(self.offset + by, self.spread());
-        self.stairs = None;
     }
 
     /// It goes by other masters' offset from now on.
     pub fn take_over(&mut self, offset: Span, doubts: Doubts) {
+        if (offset - self.offset).abs() > UNSEEN_MAX {
+            // No master keeps the line that its samples made under the old offset.
+            self.recent.shift(offset - self.offset);
+        }
         self.set_offset(offset, doubts.spread);
-        self.lags = self.lags.merged(doubts.lags);
-        (self.doubt, self.stairs, self.unwatched) = (Span::ZERO, None, Span::ZERO);
+        (self.doubt, self.unwatched) = (Span::ZERO, Span::ZERO);
         self.missed = [doubts.blindness, Span::ZERO];
-        self.hidden = self.missed;
     }
 
     /// It keeps only the newest sample, since the counter has carried the earlier ones wrongly.
@@ -160,8 +138,8 @@ impl Source {
         new
     }
 
-    pub fn allow_for(&mut self, offsets: Range) {
-        self.others = hull(self.others, offsets);
+    fn allow_for(&mut self, (least, most): Range) {
+        self.others = (self.others.0.min(least), self.others.1.max(most));
     }
 
     pub fn spread(&self) -> (Span, Span) {
@@ -185,10 +163,8 @@ impl Source {
     pub fn see_again(&mut self, offsets: impl Iterator<Item = Span>, now: Monotonic) {
         let furthest = offsets.map(|it| (it - self.offset).abs()).max().unwrap_or_default();
         self.doubt = self.blindness(now).unwrap_or(self.doubt).min(furthest);
-        self.stairs = None;
         if self.turned.is_none_or(|at| !(at..at + NEWS_MAX).contains(&now)) {
             (self.missed, self.turned) = ([Span::ZERO, self.missed[0]], Some(now));
-            self.hidden = [Span::ZERO, self.hidden[0]];
         }
     }
 
@@ -206,6 +182,10 @@ impl Source {
 
     pub fn is_booking(&self, now: Monotonic) -> bool {
         self.slipped.is_some_and(|at| (at..at + NEWS_MAX).contains(&now))
+    }
+
+    fn is_mid_step(&self, now: Monotonic) -> bool {
+        self.counted.is_some_and(|at| (at..at + SUCCESSION).contains(&now))
     }
 
     /// Without the offset.
@@ -233,14 +213,14 @@ impl Source {
         self.width(now).map(|it| (it * 2 + POLL_DRIFT).max(self.blindness_so_far(now)))
     }
 
-    /// See [`Report::sight`](crate::message::Report::sight).
-    pub fn sight(&self) -> Span {
-        let width = self.known.map_or(Span::ZERO, |it| it.interval.width());
-        width.max(self.hidden[0]).max(self.hidden[1]) + POLL_DRIFT.ppm(500_000)
+    /// See [`FarReport::unseen`](crate::message::FarReport::unseen).
+    pub fn unseen(&self, now: Monotonic) -> Option<Span> {
+        let width = self.width(now).filter(|_| !self.is_mid_step(now))?;
+        Some((width * 2 + POLL_DRIFT).max(self.missed[0]).max(self.missed[1]))
     }
 
     /// It grows while the source is lost.
-    pub fn blindness_so_far(&self, now: Monotonic) -> Span {
+    fn blindness_so_far(&self, now: Monotonic) -> Span {
         let width = self.time(now).map_or(Span::ZERO, |it| it.width());
         let lost = self.known.map_or(Span::ZERO, |it| width + it.interval.width());
         lost.max(self.doubt).max(self.missed[0]).max(self.missed[1])
@@ -257,13 +237,12 @@ impl Source {
 pub(super) struct Doubts {
     pub spread: (Span, Span),
     pub blindness: Span,
-    pub lags: Lags,
 }
 
 impl Doubts {
     /// Of an offset that is right within `error`.
     pub fn within(error: Span) -> Self {
-        Self { spread: (error, error), blindness: error, lags: Lags::default() }
+        Self { spread: (error, error), blindness: error }
     }
 
     /// Adds the doubts of those whose time it takes. An offset that is not `near` ours is of a source at another step.
@@ -282,25 +261,7 @@ impl Doubts {
                     all.spread.1.max(self.spread.1 + it.spread.1 + by),
                 ),
                 blindness: all.blindness.max(self.blindness + it.blindness.unwrap_or_default()),
-                lags: all.lags.merged(it.lags),
             },
         )
     }
-}
-
-#[test]
-fn the_doubt_of_many_steps_grows_only_by_what_hid_between_them() {
-    let doubt_after = |steps: &[i64]| {
-        let (mut source, mut at) = (Source::default(), Monotonic::ZERO);
-        let mut time = meridian_time::Timestamp::ZERO + Span::from_secs(1_000);
-        for &step in [0].iter().chain(steps) {
-            (at, time) = (at + Span::from_millis(100), time + Span::from_millis(100 + step));
-            let interval = Interval::point(time).widened(Span::from_millis(4));
-            source.hear(Estimate { at, interval, drift: Drift::UNDER_SERVERS }, None);
-        }
-        source.doubt.as_nanos() / 1_000_000
-    };
-    assert_eq!(doubt_after(&[10]), 8);
-    assert_eq!(doubt_after(&[10; 9]), 24);
-    assert_eq!(doubt_after(&[10, 10, 10, 10, 6, 10, 10, 6, 10, 10]), 36);
 }

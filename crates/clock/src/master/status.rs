@@ -21,6 +21,8 @@ pub struct Status {
     pub is_absorbing: bool,
     /// Whether it has seen a step that another region's sources may be yet to take.
     pub awaits_step: bool,
+    /// Whether it lacks the quorum of regions that its nodes need for answering.
+    pub is_cut_off: bool,
     /// Whether it has lately heard its source.
     pub has_source: bool,
     pub ceiling: Timestamp,

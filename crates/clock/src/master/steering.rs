@@ -2,6 +2,7 @@
 
 use meridian_time::{Interval, Monotonic, Span};
 
+use super::far::FarRegion;
 use super::line::Line;
 use super::peers::Region;
 use super::{AHEAD, Master, NEAR, Stage, is_near};
@@ -14,8 +15,15 @@ const ROOM: Span = Span::from_millis(1);
 const SAVING: Span = Span::from_secs(1);
 
 impl Master {
-    pub(super) fn steer(&mut self, line: Line, regions: &[Region], elapsed: Span, now: Monotonic) {
-        let (ours, Some(clock)) = (&regions[0], line.read(now)) else { return };
+    pub(super) fn steer(
+        &mut self,
+        line: Line,
+        ours: &Region,
+        far: &[FarRegion],
+        elapsed: Span,
+        now: Monotonic,
+    ) {
+        let Some(clock) = line.read(now) else { return };
         if self.may_mend_clock(ours, now) {
             self.mend_clock(ours, now);
             return;
@@ -24,13 +32,13 @@ impl Master {
         if quorum.is_some_and(|it| !is_near(it, self.interval(clock, now))) {
             return self.drop_clock(now);
         }
-        self.absorb(regions, elapsed, now);
-        let has_booked = self.book_from_afar(&regions[1..], elapsed, now);
+        self.absorb(ours, far, elapsed, now);
+        let has_booked = self.keep_with_regions(far, elapsed, now);
         let aim = match self.source.time(now) {
             Some(source) => {
                 ours.kept(false)
                     .filter(|_| !has_booked)
-                    .inspect(|it| self.keep_with(it.0, ours, source));
+                    .inspect(|it| self.keep_with(it.0, ours, source, now));
                 source.middle() + self.source.offset
             }
             None => ours.middle().filter(|&it| gap(it, clock).is_some()).unwrap_or(clock).middle(),
@@ -58,7 +66,7 @@ impl Master {
     }
 
     /// A source that leaves the time of a quorum has gone wrong unseen, or our counter has.
-    fn keep_with(&mut self, quorum: Interval, ours: &Region, source: Interval) {
+    fn keep_with(&mut self, quorum: Interval, ours: &Region, source: Interval, now: Monotonic) {
         let misses = |offset| gap(quorum, source.shifted(offset)).is_some();
         let (offset, their_offset) = (self.source.offset, ours.offset());
         let keeps_source = |it: &&Report| {
@@ -70,10 +78,10 @@ impl Master {
         // Wide sources whose masters have booked a step differently may leave the nodes no narrow interval.
         let must_move = misses(offset) || is_ours_alone || !is_narrow(quorum.widened(ROOM));
         if offset != their_offset && !misses(their_offset) && must_move {
-            self.source.book(their_offset - offset, Span::ZERO);
+            self.source.book(their_offset - offset, Span::ZERO, now);
         } else if misses(offset) {
             let aim = source.middle() + offset;
-            self.source.book(aim.clamp(quorum.earliest, quorum.latest) - aim, Span::ZERO);
+            self.source.book(aim.clamp(quorum.earliest, quorum.latest) - aim, Span::ZERO, now);
         }
     }
 }

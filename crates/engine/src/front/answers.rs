@@ -10,7 +10,7 @@ use meridian_time::{Span, Timestamp};
 
 use super::asking::{put_off, send};
 use super::calls::Stage;
-use super::leaving::{to_gate, wait_ends};
+use super::leaving::{scope_of, to_gate, wait_ends};
 use super::slots::IdKind;
 use super::{Front, stale};
 use crate::lane::Lane;
@@ -148,7 +148,8 @@ impl Front {
         };
         call.window.take().inspect(|&it| self.admission.finish(lane.turn.now, it, call.token));
         // Commit-wait is usually over by now, and then the queue at the gate is a detour.
-        let frontier = lane.order.frontier(&lane.turn, call.since);
+        let frontier =
+            lane.order.frontier_for(scope_of(lane, &call.request), &lane.turn, call.since);
         if lane.order.clock.is_ok() && wait_ends(lane, after) < frontier {
             self.send_off(lane, id, reply, frontier);
         } else {

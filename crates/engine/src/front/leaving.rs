@@ -1,6 +1,7 @@
 //! Rule 2: a reply waits at the gate until its timestamp has passed, and is then counted and sent off.
 
-use meridian_model::{CommitWait, Failure, Outcome, Refusal, Reply, Verdict};
+use meridian_model::{CommitWait, Failure, Outcome, ReadAt, Refusal, Reply, Request, Verdict};
+use meridian_ordering::Scope;
 use meridian_protocol::ports::{Effect, Safeguard, Ticket};
 use meridian_protocol::wire::CallId;
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Timestamp};
@@ -32,11 +33,19 @@ impl Front {
             let at = call.stamp;
             // Two clocks that are wrong in turn can open the gate, but must put nothing in a log.
             if at >= lane.order.proved_past(&lane.turn) {
-                return lane.order.gate.enqueue(at, lane.peers.links.next_sequence(), id);
+                return lane.order.gate.enqueue_for(
+                    Scope::OwnRegion,
+                    at,
+                    lane.peers.links.next_sequence(),
+                    id,
+                );
             }
             return self.start(lane, id, at);
         };
-        let answer = answer.take().unwrap_or(Reply::Now(now));
+        let answer = answer.take().unwrap_or_else(|| {
+            let earliest = lane.order.frontier_for(Scope::OwnRegion, &lane.turn, call.since);
+            Reply::Now(Interval { earliest: earliest.max(now.earliest), ..now })
+        });
         if matches!(answer, Reply::Transfer(_)) {
             lane.turn.counters.commit_wait_nanos += (lane.turn.now - *since).as_nanos() as u64;
         }
@@ -81,9 +90,27 @@ pub(super) fn wait_ends(lane: &Lane, after: Timestamp) -> Timestamp {
     }
 }
 
+/// Only a reply that tells of no transfer's timestamp, and may be served within a region, can go by that region's clock.
+#[inline]
+pub(super) fn scope_of(lane: &Lane, request: &Request) -> Scope {
+    match request {
+        Request::Balances { at: ReadAt::Strong, .. } => Scope::AllRegions,
+        Request::Now
+        | Request::Balances { .. }
+        | Request::Wallets { .. }
+        | Request::Settled { .. } => lane.order.local_scope,
+        _ => Scope::AllRegions,
+    }
+}
+
 pub(super) fn to_gate(lane: &mut Lane, call: &mut Call, after: Timestamp, reply: Option<Reply>) {
     call.stage = Stage::Leaving { reply, since: lane.turn.now };
-    lane.order.gate.enqueue(wait_ends(lane, after), call.since, call.id);
+    lane.order.gate.enqueue_for(
+        scope_of(lane, &call.request),
+        wait_ends(lane, after),
+        call.since,
+        call.id,
+    );
 }
 
 /// Both clocks have reached `frontier` since its request arrived.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use meridian_model::{Endpoint, Few, Invalid, ReadAt, Refusal, Reply, Request};
+use meridian_ordering::Scope;
 use meridian_protocol::ports::TokenId;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Answer, CallId};
@@ -119,7 +120,7 @@ impl Front {
         let Some(call) = self.calls.get(id) else { return };
         (call.stamp, call.stage) = (at, Stage::Early);
         call.window.take().inspect(|&it| self.admission.finish(lane.turn.now, it, call.token));
-        lane.order.gate.enqueue(at, call.since, id);
+        lane.order.gate.enqueue_for(Scope::OwnRegion, at, call.since, id);
     }
 
     pub(super) fn start(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {

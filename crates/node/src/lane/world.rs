@@ -44,6 +44,7 @@ impl World for Surroundings {
             counter: clock.counter,
             interval: clock.interval,
             cover: clock.cover,
+            regions: clock.regions,
             checked_at: clock.checked_at,
             load,
         };

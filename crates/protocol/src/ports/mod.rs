@@ -28,7 +28,7 @@ use meridian_model::{
     CommitWait, Conditions, Endpoint, GroupId, NodeId, Replies, Reply, Request, SmallRequests,
     Topology, WriteOffOrder,
 };
-use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Regions, Span, Timestamp};
 
 pub use debits::*;
 pub use digest::{hash_words, posting_digest};
@@ -58,6 +58,7 @@ pub struct Reading {
     pub interval: Result<Interval, ClockRefusal>,
     /// A wider interval, by which the ledger orders. Other clocks may be anywhere in it.
     pub cover: Option<Interval>,
+    pub regions: Regions,
     /// Masters that were asked at this reading of the counter or later, one of them honest, have shown that
     /// the clock is not behind. So a restore from a snapshot before then has had its effect on the time.
     pub checked_at: Monotonic,

@@ -50,8 +50,6 @@ const CALM_MAX: Span = secs(90);
 const SLOW_CHECKPOINT: Span = millis(350);
 /// The operator gives the cluster this long after the last fault to mend itself.
 const OPERATOR_PATIENCE: Span = secs(5);
-/// The operator settles masters that await a step only once the cluster has stood still for this long.
-const SETTLING_PATIENCE: Span = secs(45);
 /// The counters of the replicas' checks of themselves, of each other and of messages. No seed's faults may trip one.
 const ALARMS: &[&str] = &[
     "flawed_ledgers",
@@ -405,7 +403,6 @@ impl Run {
 
     /// Runs until the clients have finished and, if asked, the cluster is at rest.
     fn calm(&mut self, mut quiet_from: Timestamp, settle: bool) -> Result<(), Violation> {
-        let mut has_seen_to_masters = false;
         loop {
             self.run_for(millis(200))?;
             let waited = self.world.now() - quiet_from;
@@ -426,10 +423,6 @@ impl Run {
                 Some(what) if waited > CALM_MAX => {
                     let what = self.world.unsettled().unwrap_or(what);
                     return Err(Violation { check: Check::Progress, what });
-                }
-                Some(_) if waited > SETTLING_PATIENCE && !has_seen_to_masters => {
-                    has_seen_to_masters = true;
-                    self.world.settle_masters();
                 }
                 Some(_) => {}
             }

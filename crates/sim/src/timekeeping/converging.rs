@@ -152,11 +152,11 @@ impl Run {
 }
 
 #[test]
-fn settling_narrows_the_covers_beside_a_dead_master() -> Ending {
+fn settling_ends_the_doubt_beside_a_dead_master() -> Ending {
     let mut run = begin_with(3, 3, true, None)?;
     run.masters.stop(8);
     run.flap_sources(0..3)?;
-    assert!(run.widest_cover() > millis(60), "{}", run.widest_cover());
+    assert!(run.is_in_doubt() && run.widest_cover() < millis(15), "{}", run.widest_cover());
     for host in 0..8 {
         run.masters.hosts[host].logic.as_mut().unwrap().settle();
         run.run_for(secs(3))?;
@@ -165,6 +165,7 @@ fn settling_narrows_the_covers_beside_a_dead_master() -> Ending {
     assert!(run.widest_cover() < millis(15), "{}", run.widest_cover());
     run.masters.start(8);
     run.run_for(secs(30))?;
+    assert!(!run.is_in_doubt());
     assert!(run.widest_cover() < millis(15), "{}", run.widest_cover());
     Ok(())
 }
@@ -186,10 +187,8 @@ fn a_reboot_does_not_spread_the_doubts_of_one_flapping_source() -> Ending {
     Ok(())
 }
 
-/// To master 1, master 0 may be the honest one, and master 2 a liar that hides a step.
 #[test]
-#[should_panic(expected = "the covers stay")]
-fn known_bug_a_master_on_an_empty_disk_takes_the_doubts_of_one_flapping_source() {
+fn a_master_on_an_empty_disk_takes_none_of_the_doubts_of_one_flapping_source() {
     let mut run = begin_with(3, 3, true, None).unwrap();
     run.flap_sources(0..1).unwrap();
     run.masters.hosts[1].files = Default::default();

@@ -272,23 +272,6 @@ impl Masters {
         self.hosts.iter_mut().filter_map(|it| it.logic.as_mut()).for_each(Master::release);
     }
 
-    /// Whether all sources have taken all their steps, and agree.
-    pub fn sources_agree(&self) -> bool {
-        let (mut sources, now) = (self.hosts.iter().map(|it| &it.source), self.now);
-        let error = self.hosts[0].source.error(now);
-        sources.all(|it| it.error(now) == error && it.steps.iter().all(|step| step.0 <= now))
-    }
-
-    /// Settles the masters that say that they await a step. Returns whether there were any.
-    pub fn settle(&mut self) -> bool {
-        let awaits = |&host: &usize| self.status(host).is_some_and(|it| it.awaits_step);
-        let waiting = Vec::from_iter((0..self.hosts.len()).filter(awaits));
-        for &host in &waiting {
-            self.hosts[host].logic.iter_mut().for_each(Master::settle);
-        }
-        !waiting.is_empty()
-    }
-
     pub fn inject(&mut self, host: usize, fault: Fault) {
         let counter = self.counter(host);
         self.hosts[host].logic.iter_mut().for_each(|it| it.inject(fault, counter));

@@ -7,6 +7,8 @@
 
 #[cfg(test)]
 mod converging;
+#[cfg(test)]
+mod far;
 pub mod masters;
 #[cfg(test)]
 mod one_time_line;
@@ -26,7 +28,7 @@ use std::fmt;
 use meridian_clock::client::{Client, ClientOptions, Reading, SourceOptions};
 use meridian_clock::planted::Planted;
 use meridian_clock::{DRIFT_PPM_MAX, Oscillator};
-use meridian_time::{Monotonic, Span, Timestamp};
+use meridian_time::{Monotonic, Regions, Span, Timestamp};
 
 use crate::dice::{Dice, micros, millis, secs};
 use crate::world::{Queue, START};
@@ -171,7 +173,12 @@ impl Run {
         self.nodes[node].oscillator.read(self.masters.raw())
     }
 
+    /// If the ledger would go by it.
     fn read(&self, node: usize) -> Option<Reading> {
+        self.read_clock(node).filter(|it| it.regions != Regions::CutOff)
+    }
+
+    fn read_clock(&self, node: usize) -> Option<Reading> {
         self.nodes[node].client.read(self.counter(node)).ok().filter(|_| !self.is_away(node))
     }
 
@@ -269,15 +276,24 @@ impl Run {
     fn look(&mut self) -> Result<(), Violation> {
         let now = self.now();
         let right = (0..self.nodes.len()).filter(|&it| self.nodes[it].broken_until.is_none());
-        let readings = Vec::from_iter(right.filter_map(|node| Some((node, self.read(node)?))));
+        let readings =
+            Vec::from_iter(right.filter_map(|node| Some((node, self.read_clock(node)?))));
+        let is_ordered = |it: &Reading| it.regions != Regions::CutOff;
         self.longest_refusal = self.longest_refusal.max(now - self.all_served_at);
-        if readings.len() == self.nodes.iter().filter(|it| !it.is_retired).count() {
+        if readings.iter().filter(|it| is_ordered(&it.1)).count()
+            == self.nodes.iter().filter(|it| !it.is_retired).count()
+        {
             self.all_served_at = now;
         }
         if self.options.trace > 1 && (now - START).as_nanos() % secs(1).as_nanos() < LOOK.as_nanos()
         {
             let cover = |it: &(usize, Reading)| {
-                format!("{}..{}", it.1.cover.earliest - now, it.1.cover.latest - now)
+                format!(
+                    "{}..{} {:?}",
+                    it.1.cover.earliest - now,
+                    it.1.cover.latest - now,
+                    it.1.regions
+                )
             };
             self.narrate(format_args!(
                 "{:?} {:?}",
@@ -285,12 +301,13 @@ impl Run {
                 Vec::from_iter(readings.iter().map(cover))
             ));
         }
-        let told =
-            |&(node, reading): &(usize, _)| Told::new(node, self.nodes[node].region, reading);
+        let told = |&(node, reading): &(usize, _)| {
+            is_ordered(&reading).then(|| Told::new(node, self.nodes[node].region, reading))
+        };
         let told = Vec::from_iter(readings.iter().map(told));
-        told.iter().for_each(|&it| self.marks.raise(it));
+        told.iter().flatten().for_each(|&it| self.marks.raise(it));
         for ((node, Reading { interval, .. }), told) in readings.into_iter().zip(told) {
-            let what = if let Some(breach) = self.marks.breach(told) {
+            let what = if let Some(breach) = told.and_then(|it| self.marks.breach(it)) {
                 breach
             } else if self.is_true && !interval.contains(now) {
                 format!("node {node} misses true time by about {}", interval.middle() - now)

@@ -3,22 +3,27 @@
 use std::collections::BTreeMap;
 
 use meridian_clock::client::Reading;
-use meridian_time::{Interval, Timestamp};
+use meridian_time::{Interval, Regions, Timestamp};
 
 /// The intervals by which one node orders, at one instant.
 #[derive(Clone, Copy)]
 pub(super) struct Told {
     pub node: usize,
     pub region: usize,
-    /// For a transfer.
+    /// For a transfer or a strong read.
     pub transfer: Interval,
-    /// For a read or `Now`.
+    /// For a leased read or `Now`.
     pub answer: Interval,
 }
 
 impl Told {
     pub fn new(node: usize, region: usize, reading: Reading) -> Self {
-        Self { node, region, transfer: reading.cover, answer: reading.cover }
+        let Reading { cover, regions, .. } = reading;
+        let Regions::Several { lag, is_in_doubt } = regions else {
+            return Self { node, region, transfer: cover, answer: cover };
+        };
+        let transfer = Interval { earliest: cover.earliest - lag, ..cover };
+        Self { node, region, transfer, answer: if is_in_doubt { transfer } else { cover } }
     }
 }
 
@@ -29,7 +34,7 @@ type Mark = (Timestamp, usize);
 pub(super) struct Marks {
     /// Nothing may be below a confirmed transfer.
     pub transfer: Mark,
-    /// By region. No transfer may be below one of these, and no other answer either...
+    /// By region. Nothing may be below one of these either...
     answers: BTreeMap<usize, Mark>,
     /// ...unless it is another region's, and this is set.
     pub sources_part_unseen: bool,
@@ -45,19 +50,17 @@ impl Marks {
     /// Says what that node is below, if anything.
     pub fn breach(&self, told: Told) -> Option<String> {
         let lower = told.transfer.latest.min(told.answer.latest);
-        let answers = self.answers.iter().map(|(&region, &mark)| {
-            let is_excused = self.sources_part_unseen && region != told.region;
-            ("an answer", mark, if is_excused { told.transfer.latest } else { lower })
-        });
-        let mut all = [("a transfer", self.transfer, lower)].into_iter().chain(answers);
-        let (kind, (mark, by), latest) = all.find(|(_, mark, latest)| *latest < mark.0)?;
-        let (node, low) = (told.node, mark - latest);
+        let counts = |region: usize| !self.sources_part_unseen || region == told.region;
+        let answers = self.answers.iter().filter(|it| counts(*it.0)).map(|it| ("an answer", *it.1));
+        let mut all = [("a transfer", self.transfer)].into_iter().chain(answers);
+        let (kind, (mark, by)) = all.find(|(_, mark)| lower < mark.0)?;
+        let (node, low) = (told.node, mark - lower);
         Some(format!("node {node} is {low} below what node {by} said had passed for {kind}"))
     }
 }
 
 #[test]
-fn sources_that_part_unseen_excuse_only_two_answers_in_different_regions() {
+fn sources_that_part_unseen_excuse_only_what_follows_a_local_answer_in_another_region() {
     let told = |region, transfer, answer| {
         let [transfer, answer] =
             [transfer, answer].map(|it| Interval::point(Timestamp::from_nanos(it)));
@@ -70,7 +73,8 @@ fn sources_that_part_unseen_excuse_only_two_answers_in_different_regions() {
         assert!(!is_breach(told(1, 20, 20)));
         assert_eq!(is_breach(told(1, 20, 10)), !sources_part_unseen);
         assert!(is_breach(told(0, 20, 10)), "an answer below its own region's");
-        assert!(is_breach(told(1, 19, 20)), "a transfer below an answer");
+        assert_eq!(is_breach(told(1, 19, 20)), !sources_part_unseen);
+        assert!(is_breach(told(1, 9, 20)), "a transfer below a transfer");
         assert!(is_breach(told(1, 20, 9)), "an answer below a transfer");
     }
 }

@@ -30,7 +30,9 @@ impl Run {
     ) -> Result<Span, Violation> {
         steps.into_iter().try_fold(Span::ZERO, |widest, by| {
             self.step_sources(hosts.clone(), micros(by));
-            self.run_for(gap).map(|()| widest.max(self.widest_cover()))
+            self.run_for(gap)?;
+            let covers = (0..self.nodes.len()).filter_map(|it| self.read_clock(it));
+            Ok(covers.map(|it| it.cover.width()).fold(widest, Ord::max))
         })
     }
 }
@@ -45,7 +47,7 @@ fn steps_that_another_region_would_have_seen_keep_order_however_many() -> Ending
         let play = |mistake| {
             with_sources(&[width; 2], DRIFT_PPM_MAX, mistake)?.take_steps(0..5, [step; 8], secs(40))
         };
-        assert_misorders(play(Some(Mistake::OwesNothing)));
+        assert_misorders(play(Some(Mistake::TrustsLikeOffsets)));
         play(None)?;
     }
     Ok(())
@@ -68,12 +70,13 @@ fn a_region_that_falls_ever_further_behind_keeps_order() -> Ending {
 }
 
 #[test]
-fn steps_that_were_owed_are_absorbed_once_they_have_arrived() -> Ending {
+fn late_steps_are_absorbed_once_they_have_arrived() -> Ending {
     let mut run = with_sources(&[10; 2], 10, None)?;
     run.take_steps(0..5, [700; 5], secs(20))?;
     run.take_steps(5..10, [700; 5], secs(20))?;
     run.run_for(secs(100))?;
     assert!(run.read(0).unwrap().offset == Span::ZERO && run.widest_cover() < millis(10));
+    assert!(!run.is_in_doubt());
     Ok(())
 }
 
@@ -83,9 +86,9 @@ fn steps_that_each_hide_in_another_region_keep_order_and_stop_nothing() -> Endin
     for (widths, step) in [(&[100, 8_000][..], 5_000), (&[100, 8_000, 100], -5_000)] {
         let play =
             |mistake| with_sources(widths, 10, mistake)?.take_steps(0..10, [step; 25], secs(40));
-        assert_misorders(play(Some(Mistake::MissesOneStep)));
+        assert_misorders(play(Some(Mistake::NeverInDoubt)));
         let widest = play(None)?;
-        assert!(widest < millis(80), "{widest}");
+        assert!(widest < millis(30), "{widest}");
     }
     Ok(())
 }
@@ -114,50 +117,5 @@ fn sources_that_wobble_in_one_region_widen_no_cover_for_long() -> Ending {
             assert!(run.widest_cover() < millis(25), "{}", run.widest_cover());
         }
     }
-    Ok(())
-}
-
-/// Region 0 sees a step of 0.4 ms every 10 s. In one run region 1 has them too, within its sources' bounds, and its
-/// counters gain as much. In the other it has none. Only the way between the regions differs, by less than its length.
-/// So covers that kept order in the second run would be over 10 ms wide in the first.
-#[test]
-fn steps_that_another_region_could_miss_look_the_same_whether_it_has_them_or_not() -> Ending {
-    let (step, half) = (micros(400), micros(500));
-    let [mut had, mut lacks] = [(); 2].map(|()| with_sources(&[10, 1_000], 0, None).unwrap());
-    let (began, raw) = (had.now(), had.masters.raw());
-    had.masters.hosts[5..].iter_mut().for_each(|it| it.oscillator.set_drift(raw, 40_000));
-    lacks.masters.hosts[5..].iter_mut().for_each(|it| it.source.reach = (half, half));
-    // What a master hears from its source, by its counter, and the offset that it has booked.
-    let view = |run: &Run, host: usize| {
-        let (it, now) = (&run.masters.hosts[host], run.now());
-        let counted = it.oscillator.read(run.masters.raw()) - Monotonic::ZERO;
-        let time = now - START + it.source.error(now) - counted;
-        [
-            time - it.source.reach.0,
-            time + it.source.reach.1,
-            run.masters.status(host).unwrap().offset,
-        ]
-    };
-    for tenth in 0..6_000 {
-        if tenth % 100 == 0 {
-            had.step_sources(0..10, step);
-            lacks.step_sources(0..5, step);
-        }
-        let now = had.now();
-        for source in had.masters.hosts[5..].iter_mut().map(|it| &mut it.source) {
-            let ahead = source.error(now) - (now - began).ppm(40);
-            source.reach = (half + ahead, half - ahead);
-            assert!(ahead.abs() <= half, "its bound is honest");
-        }
-        for host in 0..10 {
-            let mut views = view(&had, host).into_iter().zip(view(&lacks, host));
-            assert!(views.all(|(a, b)| (a - b).abs() < micros(5)), "master {host}, tenth {tenth}");
-        }
-        had.run_for(millis(100))?;
-        lacks.masters.run_until(had.now());
-        assert!(had.widest_cover() < millis(10), "{}", had.widest_cover());
-    }
-    let apart = lacks.masters.hosts[0].source.error(had.now());
-    assert!(millis(20) < apart && apart < had.masters.layout.wan_delay);
     Ok(())
 }

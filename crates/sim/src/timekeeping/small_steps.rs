@@ -60,8 +60,7 @@ fn many_steps_of_a_few_milliseconds_keep_order() {
 
 /// It looks like a run in which all sources step, and region 1 takes that for drift.
 #[test]
-#[should_panic(expected = "said had passed")]
-fn known_bug_many_steps_of_under_half_a_millisecond_add_up() {
+fn many_steps_of_under_half_a_millisecond_keep_order() {
     let mut run = at_the_edge([micros(10), millis(1)]).unwrap();
     for _ in 0..10 {
         run.step_sources(0..5, micros(400));
@@ -70,7 +69,7 @@ fn known_bug_many_steps_of_under_half_a_millisecond_add_up() {
 }
 
 #[test]
-fn many_such_steps_cost_nothing_if_they_reach_every_region() -> Ending {
+fn many_such_steps_widen_no_cover_if_they_reach_every_region() -> Ending {
     let mut run = at_the_edge([micros(10), millis(1)])?;
     for _ in 0..40 {
         run.step_sources(0..10, micros(400));

@@ -45,9 +45,8 @@ fn seeds_of_any_number_of_masters_and_changing_regions_keep_order_and_recover() 
 }
 
 #[test]
-#[should_panic(expected = "said had passed for a transfer")]
-fn known_bug_seeds_whose_regions_part_unseen_misorder_transfers() {
-    assert_sound(PARTED_FROM..PARTED_FROM + 20);
+fn seeds_whose_regions_part_unseen_misorder_no_transfer() {
+    assert_sound(PARTED_FROM..PARTED_FROM + 100);
 }
 
 #[test]
@@ -73,10 +72,10 @@ fn assert_sound(seeds: impl IntoIterator<Item = u64>) -> BTreeSet<&'static str> 
 #[test]
 fn seeds_catch_each_planted_mistake() {
     let ours = ["liar-filter", "slewing"].map(|name| (name, name.parse().unwrap()));
-    // These two have stories of their own.
+    // These have stories of their own.
     let drawn = Safeguard::OF_MASTERS
         .into_iter()
-        .filter(|it| !["restart-quorum", "other-offsets"].contains(&it.0));
+        .filter(|it| !["restart-quorum", "other-offsets", "far-wait"].contains(&it.0));
     for (name, safeguard) in drawn.chain(ours) {
         let options = Options { without: Some(safeguard), trace: 0 };
         let is_wrong = |&seed: &u64| {
@@ -161,6 +160,12 @@ impl Run {
             .unwrap()
     }
 
+    /// Whether any node that serves has its leased reads wait for all regions.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        let mut readings = (0..self.nodes.len()).filter_map(|it| self.read(it));
+        readings.any(|it| matches!(it.regions, Regions::Several { is_in_doubt: true, .. }))
+    }
+
     pub(super) fn stage(&self, host: usize) -> Stage {
         self.masters.status(host).expect("it runs").stage
     }
@@ -212,13 +217,14 @@ fn a_step_that_one_region_books_and_another_cannot_see_keeps_order() -> Ending {
         run.step_sources(0..10, millis(-14));
         run.run_for(secs(60))?;
         // No master can tell that it has reached region 1.
-        assert!(run.offset() > millis(13) || mistake.is_some(), "{}", run.offset());
-        run.settle();
         run.run_for(secs(200))?;
-        assert!(run.offset() == Span::ZERO || mistake.is_some(), "{}", run.offset());
+        assert!(run.offset() == Span::ZERO && run.is_in_doubt() || mistake.is_some());
+        run.settle();
+        run.run_for(secs(2))?;
+        assert!(!run.is_in_doubt());
         Ok(run)
     };
-    assert!(play(Some(Mistake::TrustsOffset)).is_err_and(|it: Violation| it.check == Check::Clock));
+    assert!(play(Some(Mistake::NeverInDoubt)).is_err_and(|it: Violation| it.check == Check::Clock));
     play(None).map(|run| run.assert_never_refused())
 }
 
@@ -494,6 +500,7 @@ fn a_late_step_that_could_have_hidden_keeps_order() -> Ending {
         run.step_sources(0..10, secs(1));
         run.run_for(secs(40))?;
         assert!(run.masters.status(0).unwrap().is_absorbing);
+        assert!((0..10).all(|it| !run.masters.status(it).unwrap().awaits_step));
         Ok::<_, Violation>(())
     };
     let holdover: fn(&mut Run) = |run| run.lose_sources(5..10, secs(40));
@@ -503,7 +510,7 @@ fn a_late_step_that_could_have_hidden_keeps_order() -> Ending {
         run.reboot(0..10);
     };
     for (by, blind) in [(14, holdover), (-14, holdover), (14, reboot), (-25, power_cut)] {
-        let misordered = play(by, blind, Some(Mistake::TrustsTheBlind)).unwrap_err();
+        let misordered = play(by, blind, Some(Mistake::TrustsLikeOffsets)).unwrap_err();
         assert_eq!(misordered.check, Check::Clock);
         play(by, blind, None)?;
     }
@@ -512,13 +519,13 @@ fn a_late_step_that_could_have_hidden_keeps_order() -> Ending {
 
 /// To every master it looks like the first run above.
 #[test]
-#[should_panic(expected = "the offset stays")]
-fn known_bug_a_step_that_could_have_hidden_widens_the_cover_for_good() {
-    let mut run = begin(2, true, None).unwrap();
+fn a_step_that_could_have_hidden_is_given_back() -> Ending {
+    let mut run = begin(2, true, None)?;
     run.lose_sources(5..10, secs(45));
     run.step_sources(0..10, millis(8));
-    run.run_for(secs(200)).unwrap();
-    assert!(run.offset() == Span::ZERO, "the offset stays");
+    run.run_for(secs(200))?;
+    assert!(run.offset() == Span::ZERO && run.widest_cover() < millis(10));
+    Ok(())
 }
 
 /// Region 0 sees the step, region 1 takes it unawares, and region 2 is yet to get it.
@@ -557,13 +564,23 @@ fn a_region_that_was_long_without_its_sources_waits_to_hear_the_others() -> Endi
 }
 
 /// It looks like a run with no step, in which region 1's counters drift.
-#[test]
-#[should_panic(expected = "said had passed")]
-fn known_bug_a_step_that_no_master_has_seen_misorders_until_it_reaches_the_others() {
-    let mut run = begin(2, true, None).unwrap();
+fn miss_a_step(sources_part_unseen: bool) -> Ending {
+    let mut run = begin(2, true, None)?;
+    run.marks.sources_part_unseen = sources_part_unseen;
     run.lose_sources(5..10, secs(45));
     run.step_sources(5..10, millis(8));
-    run.run_for(secs(200)).unwrap();
+    run.run_for(secs(200))
+}
+
+#[test]
+fn a_step_that_no_master_has_seen_misorders_no_transfer() -> Ending {
+    miss_a_step(true)
+}
+
+#[test]
+#[should_panic(expected = "said had passed for an answer")]
+fn known_bug_a_step_that_no_master_has_seen_misorders_what_follows_a_leased_read() {
+    miss_a_step(false).unwrap();
 }
 
 #[test]

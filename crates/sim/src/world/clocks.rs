@@ -234,8 +234,10 @@ impl World {
         }
         let client =
             &self.nodes[usize::from(node)].process.as_ref().expect("it is up").clock.client;
-        let cover = self.reading(node).and_then(Result::ok).map(|it| it.cover);
-        Reading { counter, interval, cover, checked_at: client.checked_at(), load }
+        let reading = self.reading(node).and_then(Result::ok);
+        let (cover, regions) =
+            (reading.map(|it| it.cover), reading.map(|it| it.regions).unwrap_or_default());
+        Reading { counter, interval, cover, regions, checked_at: client.checked_at(), load }
     }
 
     pub(super) fn keep_proved_past(&mut self, id: NodeId, proof: ProvedPast) {

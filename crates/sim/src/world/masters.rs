@@ -39,15 +39,6 @@ impl World {
         &mut self.masters_now().hosts[host]
     }
 
-    /// The runbook's "The time sources have stepped".
-    pub(crate) fn settle_masters(&mut self) {
-        let masters = self.masters_now();
-        if masters.sources_agree() && masters.settle() {
-            self.narrate(format_args!("the operator settles the masters"));
-            self.count("masters settled by the operator");
-        }
-    }
-
     pub fn master_status(&mut self, region: usize, place: usize) -> Option<Status> {
         let host = self.masters.host(region, place);
         self.masters_now().status(host)

@@ -17,8 +17,12 @@ impl Bank {
         shape: Shape,
         without: Option<meridian_engine::Safeguard>,
     ) -> Result<Self, Violation> {
+        Self::open_without(shape, without.map(Safeguard::Engine))
+    }
+
+    pub fn open_without(shape: Shape, without: Option<Safeguard>) -> Result<Self, Violation> {
         let trace = std::env::var("TRACE").map_or(0, |level| level.parse().unwrap());
-        let options = Options { without: without.map(Safeguard::Engine), trace };
+        let options = Options { without, trace };
         let mut bank = Self { world: World::new(shape, 1, options) };
         bank.world.run_for(ms(5_000))?;
         let terms =

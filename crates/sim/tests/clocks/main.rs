@@ -11,6 +11,7 @@ mod leaps;
 mod masters_hosts;
 mod missed_step;
 mod old_disks;
+mod parted_regions;
 mod partial_steps;
 mod retiring;
 mod second_clock;

@@ -156,7 +156,7 @@ fn known_bug_masters_that_follow_one_wrong_source_give_a_wrong_time() {
 /// One region's servers spread a leap second over two hours, and the others' have yet to begin. No clock sees a step.
 #[test]
 #[should_panic(expected = "time goes back")]
-fn known_bug_regions_whose_servers_smear_a_leap_second_differently_are_misordered() {
+fn known_bug_regions_whose_servers_smear_a_leap_second_differently_misorder_two_times_told() {
     let shape = Shape { regions: 3, nodes: 9, ..Shape::default() };
     let mut bank = Bank::open(shape, None).unwrap();
     for stair in 1..=480 {

@@ -16,7 +16,7 @@ use meridian_clock::client::{Client, ClientOptions, Diagnostics, SourceOptions};
 use meridian_clock::ntp::Key;
 use meridian_clock::{Fault, Oscillator, Quorums};
 use meridian_cluster::Address;
-use meridian_time::{ClockRefusal, Interval, Monotonic, Reminder, Span, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Regions, Reminder, Span, Timestamp};
 
 use crate::FaultTarget;
 use crate::detour::{Detours, Silences};
@@ -56,6 +56,7 @@ pub struct Reading {
     pub interval: Result<Interval, ClockRefusal>,
     /// What the ledger orders by. It holds `interval`.
     pub cover: Option<Interval>,
+    pub regions: Regions,
     /// What the masters have booked of their sources' steps, and have yet to absorb.
     pub offset: Span,
     /// See [`Client::checked_at`].
@@ -214,8 +215,9 @@ impl Clock {
         let reading = agreed.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
         let (cover, offset) =
             (reading.ok().map(|it| it.cover), reading.map_or(Span::ZERO, |it| it.offset));
-        let reading =
-            Reading { counter, interval: reading.map(|it| it.interval), cover, offset, checked_at };
+        let regions = reading.map(|it| it.regions).unwrap_or_default();
+        let interval = reading.map(|it| it.interval);
+        let reading = Reading { counter, interval, cover, regions, offset, checked_at };
         self.shared.skip.get().map_or(reading, |skip| skip.apply(reading))
     }
 

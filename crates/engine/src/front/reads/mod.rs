@@ -10,6 +10,7 @@
 mod batch;
 
 use meridian_model::{Endpoint, Failure, GroupId, Invalid, Reply};
+use meridian_ordering::Scope;
 use meridian_protocol::ports::Safeguard;
 use meridian_protocol::wire::{Answer, CallId, LedgerMessage, Query, ReadMode, Slice};
 use meridian_time::{Monotonic, Timestamp};
@@ -254,7 +255,7 @@ impl Front {
     #[inline(always)]
     fn finish_reads(&mut self, lane: &mut Lane, id: CallId, reads: &[u16]) {
         let Some(batch) = self.reads.batches.get(id) else { return };
-        let frontier = lane.order.frontier(&lane.turn, batch.since);
+        let frontier = lane.order.frontier_for(scope_of(lane, batch), &lane.turn, batch.since);
         let waited = wait_ends(lane, batch.stamp) < frontier;
         let mut early = vec![];
         batch.fetch_reads(reads);
@@ -319,7 +320,7 @@ impl Front {
             let whole = Vec::from_iter(whole.map(|it| it.1));
             let (since, id) = (new.since, self.reads.insert(lane, new));
             // A timestamp that is not from our clocks must not raise a floor or extend a lease before its time.
-            lane.order.gate.enqueue(at, since, id);
+            lane.order.gate.enqueue_for(Scope::OwnRegion, at, since, id);
             for read in whole {
                 self.settle_read(lane, id, Leaving { read, at, unknown: None });
             }
@@ -331,6 +332,11 @@ impl Front {
     /// Both clocks have reached `frontier` for this batch.
     pub(super) fn let_reads_out(&mut self, lane: &mut Lane, id: CallId, frontier: Timestamp) {
         let Some(batch) = self.reads.batches.get(id) else { return };
+        // One that has moved up also waits at the gate to be sent, for its own region alone.
+        let frontier = match batch.kind {
+            Kind::Moved => frontier.min(lane.order.frontier(&lane.turn, batch.since)),
+            Kind::Strong | Kind::Leased => frontier,
+        };
         let mut leaving = std::mem::take(&mut batch.leaving);
         leaving.retain(|&it| {
             let has_waited = wait_ends(lane, it.at) < frontier;
@@ -343,7 +349,12 @@ impl Front {
         batch.leaving = leaving;
         // Two clocks that are wrong in turn can open the gate, but must put nothing in a log.
         if batch.stage == Stage::Early && batch.stamp >= lane.order.proved_past(&lane.turn) {
-            lane.order.gate.enqueue(batch.stamp, lane.peers.links.next_sequence(), id);
+            lane.order.gate.enqueue_for(
+                Scope::OwnRegion,
+                batch.stamp,
+                lane.peers.links.next_sequence(),
+                id,
+            );
         } else if batch.stage == Stage::Early {
             batch.stage = Stage::Asking;
             self.send_slices(lane, id, true, |_| true);
@@ -415,10 +426,20 @@ impl Front {
     }
 }
 
+#[inline]
+fn scope_of(lane: &Lane, batch: &Batch) -> Scope {
+    if batch.kind == Kind::Leased { lane.order.local_scope } else { Scope::AllRegions }
+}
+
 /// Reads with one timestamp share a place there.
 fn to_gate(lane: &mut Lane, batch: &mut Batch, leaving: Leaving) {
     if batch.leaving.last().is_none_or(|last| last.at != leaving.at) {
-        lane.order.gate.enqueue(wait_ends(lane, leaving.at), batch.since, batch.id);
+        lane.order.gate.enqueue_for(
+            scope_of(lane, batch),
+            wait_ends(lane, leaving.at),
+            batch.since,
+            batch.id,
+        );
     }
     batch.leaving.push(leaving);
 }

@@ -83,6 +83,7 @@ impl Scene {
             counter: lane.turn.now,
             interval: Ok(meridian_time::Interval { earliest: zero, latest: zero }),
             cover: None,
+            regions: Default::default(),
             checked_at: Monotonic::ZERO,
             load: Default::default(),
         });

@@ -208,6 +208,7 @@ fn one_snapshot_that_is_restored_twice_takes_two_incarnations() {
             counter: Monotonic::from_nanos(nanos),
             interval: Err(meridian_time::ClockRefusal::Unsynchronised),
             cover: None,
+            regions: Default::default(),
             checked_at: Monotonic::ZERO,
             load: Default::default(),
         });

@@ -1,0 +1,71 @@
+//! What a clock's masters say of the other regions. Liars are outvoted as they are on the time.
+
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
+
+use super::{Client, NEVER};
+use crate::agreement::{agreed_by, nth_highest};
+
+/// One master's word, aged to the present.
+pub(super) struct FarSample {
+    /// From what all regions have passed to the least stamp.
+    pub bounds: Interval,
+    pub until: Monotonic,
+    /// The lower end of its cover, unless it is in doubt.
+    pub local: Option<Timestamp>,
+}
+
+impl FarSample {
+    /// One that ends much sooner than another would take the agreement with it.
+    pub fn lasts_like(&self, until: Monotonic, now: Monotonic) -> bool {
+        self.until > now && self.until - now >= (until - now).ppm(930_000)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct AgreedFar {
+    /// How far the bounds reach beyond the agreed interval.
+    pub below: Span,
+    pub above: Span,
+    pub until: Monotonic,
+    pub is_in_doubt: bool,
+}
+
+impl Client {
+    /// For a new agreement on `interval`. Its `cover` is widened to one that a master without doubt bears out.
+    pub(super) fn agree_on_far_regions(
+        &self,
+        interval: Interval,
+        cover: &mut Interval,
+        now: Monotonic,
+    ) -> Option<AgreedFar> {
+        let telling = self.sources.iter().filter(|it| it.tells_of_far_regions()).count();
+        if !self.options.has_far_regions && telling <= self.options.liars {
+            return None;
+        }
+        let quorum = self.quorums().time;
+        let mut heard = Vec::from_iter(self.sources.iter().filter_map(|it| it.far(now)));
+        let local = nth_highest(quorum, heard.iter().filter_map(|it| it.local));
+        cover.earliest = cover.earliest.min(local.unwrap_or(Timestamp::MAX));
+
+        let longest = nth_highest(quorum, heard.iter().map(|it| it.until)).unwrap_or(now);
+        heard.retain(|it| it.lasts_like(longest, now));
+        let until = heard.iter().map(|it| it.until).min().unwrap_or(NEVER);
+        let new = agreed_by(quorum, &Vec::from_iter(heard.iter().map(|it| it.bounds)));
+        let (bounds, until) =
+            new.map(|it| (it, until)).or_else(|| self.last_far(now)).unwrap_or((interval, NEVER));
+        Some(AgreedFar {
+            below: interval.earliest - bounds.earliest,
+            above: bounds.latest - interval.latest,
+            until,
+            is_in_doubt: local.is_none(),
+        })
+    }
+
+    /// The bounds of the last agreement, which stay sound as they age.
+    fn last_far(&self, now: Monotonic) -> Option<(Interval, Monotonic)> {
+        let (last, far) = self.agreed.and_then(|it| Some((it.estimate.project(now), it.far?)))?;
+        let bounds =
+            Interval { earliest: last.earliest - far.below, latest: last.latest + far.above };
+        Some((bounds, far.until))
+    }
+}

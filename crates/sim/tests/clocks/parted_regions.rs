@@ -1,0 +1,82 @@
+//! Regions whose sources part unseen. Each group lives in one region, so no commit takes long enough to hide that.
+
+use meridian_model::*;
+use meridian_sim::{Fault, Shape};
+use meridian_time::{Span, Timestamp};
+
+use crate::bank::{Bank, ms, read};
+
+/// Node 0's region falls 17 ms behind node 1's, as if it smeared a leap second.
+fn after_a_smear(without: Option<&str>) -> Bank {
+    let shape = Shape { regions: 3, nodes: 9, groups: 9, replicas: 1, ..Shape::default() };
+    let mut bank = Bank::open_without(shape, without.map(|it| it.parse().unwrap())).unwrap();
+    for stair in 1..=480 {
+        bank.step_regions(&[0], Span::from_micros(-35) * stair, ms(250) * stair);
+    }
+    bank.world.run_for(ms(120_000)).unwrap();
+    bank
+}
+
+fn leased_read(wallet: WalletId) -> Request {
+    Request::Balances { wallets: [wallet].into_iter().collect(), at: ReadAt::Leased }
+}
+
+impl Bank {
+    fn payment_at(&self, node: NodeId) -> Request {
+        self.payment_in(self.world.topology().sharding.group_of(self.wallet_at(node)))
+    }
+
+    /// Whether each kind of request to node 0 is above the one that `first` has just had answered.
+    fn all_follow(&mut self, first: impl Fn(&mut Self) -> Timestamp) -> [bool; 4] {
+        let wallet = self.wallet_at(0);
+        [self.payment_at(0), read(wallet), leased_read(wallet), Request::Now]
+            .map(|request| first(self) < self.insist(0, &request).unwrap())
+    }
+
+    fn time_to_answer(&mut self, node: NodeId, request: &Request) -> Span {
+        let began = self.world.now();
+        self.insist(node, request).unwrap();
+        self.world.now() - began
+    }
+}
+
+#[test]
+fn nothing_is_below_a_transfer_or_a_strong_read_of_a_region_that_is_ahead() {
+    for (without, is_ordered) in [(Some("far-wait"), false), (None, true)] {
+        let mut bank = after_a_smear(without);
+        let pay = |it: &mut Bank| it.insist(1, &it.payment_at(1)).unwrap();
+        assert_eq!(bank.all_follow(pay), [is_ordered; 4]);
+        let look = |it: &mut Bank| it.insist(1, &read(it.wallet_at(1))).unwrap();
+        assert_eq!(bank.all_follow(look), [is_ordered; 4]);
+    }
+}
+
+/// By its own clock, which runs ahead once the transfer has its stamp, all regions have passed that.
+#[test]
+fn a_wrong_clock_does_not_shorten_the_wait_for_the_other_regions() {
+    let pay = |it: &mut Bank| {
+        it.world.run_for(ms(3_000)).unwrap();
+        let fault = Box::new(Fault::Delusion { node: 1, by: ms(60), length: ms(30) });
+        it.world.inject(Fault::Later { after: ms(3), fault });
+        it.insist(1, &it.payment_at(1)).unwrap()
+    };
+    assert_eq!(after_a_smear(None).all_follow(pay), [true; 4]);
+}
+
+#[test]
+fn leased_reads_and_now_wait_for_other_regions_only_while_one_lacks_a_step() {
+    let mut bank = Bank::open(Shape { regions: 3, nodes: 9, ..Shape::default() }, None).unwrap();
+    let requests = [leased_read(bank.wallet_at(0)), Request::Now];
+    let longest = |bank: &mut Bank| {
+        bank.world.run_for(ms(15_000)).unwrap();
+        // The first takes the group's lease.
+        bank.insist(0, &requests[0]).unwrap();
+        requests.iter().map(|it| bank.time_to_answer(0, it)).max().unwrap()
+    };
+    assert!(longest(&mut bank) < ms(10));
+    bank.step_regions(&[1, 2], ms(1_000), Span::ZERO);
+    assert!((ms(30)..ms(45)).contains(&longest(&mut bank)));
+    bank.step_regions(&[0], ms(1_000), Span::ZERO);
+    assert!(longest(&mut bank) < ms(10));
+    bank.world.judge_timing().unwrap();
+}
