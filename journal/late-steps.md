@@ -1,5 +1,7 @@
 # Steps that reach a region late
 
+**Status: replaced by [waiting for far clocks](waiting-for-far-clocks.md).**
+
 **The problem.** A region gave its offset back once the other regions' offsets were *alike*: as near as the two masters could tell. That took "it may have had the step" for "it has".
 Seed 13177 of the masters' world misordered, and 20,000 fresh seeds had ten more, from 13 µs to 80 ms. All had a step that was over 5 s late.
 

@@ -1,5 +1,7 @@
 # Order across regions, with masters that slew
 
+**Status: replaced by [waiting for far clocks](waiting-for-far-clocks.md).**
+
 **The problem.** Two regions share no master, so [intersecting quorums](masters-that-slew.md) do not order their timestamps. A step may reach one region long after another.
 
 Both ways were built, and timed in the simulator on nine nodes in three regions 60 ms apart. Each figure is the median and the p99 of 200 requests from a lone caller, with counters that drift by up to 200 ppm.

@@ -1,5 +1,7 @@
 # A series of steps across regions
 
+**Status: replaced by [waiting for far clocks](waiting-for-far-clocks.md).**
+
 **The problem.** [One step of any size](late-steps.md) kept order between regions, however late. A series did not. We knew one kind, and found a second by playing 36 series of different sizes, widths and drifts.
 Here A is the region that sees the steps, and the regions are 60 ms apart.
 
