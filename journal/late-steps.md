@@ -1,6 +1,6 @@
 # Steps that reach a region late
 
-**Status: replaced by [waiting for far clocks](waiting-for-far-clocks.md).**
+**Status: replaced by [waiting for far clocks](waiting-for-far-clocks.md).** The code and models are in commit 8153ca31.
 
 **The problem.** A region gave its offset back once the other regions' offsets were *alike*: as near as the two masters could tell. That took "it may have had the step" for "it has".
 Seed 13177 of the masters' world misordered, and 20,000 fresh seeds had ten more, from 13 µs to 80 ms. All had a step that was over 5 s late.
@@ -13,7 +13,7 @@ Seed 13177 of the masters' world misordered, and 20,000 fresh seeds had ten more
 | 23462, 26919, 30316 | A step of 2 ms, or the last of a larger one, counted as alike. The covers' margins then shrank below it. |
 
 **The decision.** A master keeps the steps that it has seen, in memory and on disk, as its *lags*. It clears them only when no other explanation of each region's offset is left, given how blind both have been. No offset shrinks until every region has cleared its own.
-A master that was blind widens its cover to hold the step both ways, once it hears of it. [`late.pml`](../models/late.pml) has the rules, and showed that a master which forgets its blindness must still remember how far the offsets are apart.
+A master that was blind widens its cover to hold the step both ways, once it hears of it. `late.pml` has the rules, and showed that a master which forgets its blindness must still remember how far the offsets are apart.
 
 Seed 40260 then showed an older race. Of two like offsets the one further from zero allows for the other, so the nearer master narrowed its cover at once, whether or not that one had widened its own. It now waits to be told.
 In seed 1000053302 a master took its region's time just as a step reached them, and left out their doubts because their offset differed. It now takes those with the time.
@@ -102,7 +102,7 @@ Release 0.4.0 survived none of these runs. It promised order only for steps with
 | 37887, 38929 | Four of seven sources disagreed with three. The four kept their time for a restart, and the three chose another, so neither had five. | A master keeps its source's time only while no more than `liars` contradict it. |
 | 23834 | Two masters followed their own clocks and two a far region, and a quorum was three. The first draft of the lags brought this out. | A clock is preferred to a far region only if a quorum will follow it. |
 | 252, of the ledger's seeds | A master kept one range of lags for each sign. Steps of +6, −12 and +6 s made those reach down to 1 ms, so any blindness widened the covers, and nodes stopped. | It keeps up to six separate ranges. |
-| 3492 and 3388, of the ledger's | Five stairs of 14 or 10 ms were put back. Each step added a source's width to the doubt of the offset, which reached 73 and 62 ms. So every master took itself for blind to the whole flight, and covered it both ways. | The errors of the samples between steps cancel. The doubt of a flight is at most three widths, plus the drift and what the source moved unbooked. [`stairs.pml`](../models/stairs.pml) checks that. |
+| 3492 and 3388, of the ledger's | Five stairs of 14 or 10 ms were put back. Each step added a source's width to the doubt of the offset, which reached 73 and 62 ms. So every master took itself for blind to the whole flight, and covered it both ways. | The errors of the samples between steps cancel. The doubt of a flight is at most three widths, plus the drift and what the source moved unbooked. `stairs.pml` checks that. |
 
 ## Stops that are the price
 

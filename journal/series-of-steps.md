@@ -1,6 +1,6 @@
 # A series of steps across regions
 
-**Status: replaced by [waiting for far clocks](waiting-for-far-clocks.md).**
+**Status: replaced by [waiting for far clocks](waiting-for-far-clocks.md).** The code and models are in commit 8153ca31.
 
 **The problem.** [One step of any size](late-steps.md) kept order between regions, however late. A series did not. We knew one kind, and found a second by playing 36 series of different sizes, widths and drifts.
 Here A is the region that sees the steps, and the regions are 60 ms apart.
@@ -14,7 +14,7 @@ Here A is the region that sees the steps, and the regions are 60 ms apart.
 
 For 0.4.0 we ran its clocks with no ledger. In the third run they part by 3.6 ms at a step, which its ledger waited out. So that run was worse than in 0.4.0, and no seed could draw it: a seed lasts 150 s, and the sum takes minutes to pass the 40 ms that A's cover held.
 
-**The decision.** [`series.pml`](../models/series.pml) has the rules.
+**The decision.** `series.pml` has the rules.
 
 1. A step that B would have seen is *owed*, and no offset shrinks until B has booked it. B says how large a step can have hidden in its samples. That goes by how far they really moved, which is half of what it called its blindness.
 2. If the steps could hide in B, its cover holds A's time wherever its far samples allow that to be. Once they prove that it has left A's time, it books the difference, so the cover stops growing.

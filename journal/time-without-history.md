@@ -1,6 +1,6 @@
 # Time without a history of steps
 
-**Status: order between regions is built, [in a simpler form](waiting-for-far-clocks.md).** This is the design as it was on paper. Its model, `models/regions.pml`, is in commit 444ceed2.
+**Status: order between regions is built, [in a simpler form](waiting-for-far-clocks.md).** This is the design as it was on paper. Its model, `models/regions.pml`, is in commit 8153ca31.
 
 ## The problem
 
