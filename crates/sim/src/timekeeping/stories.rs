@@ -75,7 +75,7 @@ fn seeds_catch_each_planted_mistake() {
     // These have stories of their own.
     let drawn = Safeguard::OF_MASTERS
         .into_iter()
-        .filter(|it| !["restart-quorum", "other-offsets", "far-wait"].contains(&it.0));
+        .filter(|it| !["restart-quorum", "far-wait"].contains(&it.0));
     for (name, safeguard) in drawn.chain(ours) {
         let options = Options { without: Some(safeguard), trace: 0 };
         let is_wrong = |&seed: &u64| {
