@@ -115,7 +115,7 @@ impl Source {
 
     /// What it has lately said of the other regions. A slow answer does not count beside a quicker one.
     pub fn far(&self, now: Monotonic) -> Option<FarSample> {
-        let [best, _, cover] = self.intervals(NEVER, now)?;
+        let [best, ..] = self.intervals(NEVER, now)?;
         let of = |sample: &Sample| {
             let (below, above, lasts, is_in_doubt) = match sample.far {
                 Far::Alone => (Span::ZERO, Span::ZERO, SAMPLE_LIFE, false),
@@ -129,14 +129,16 @@ impl Source {
             Some(FarSample {
                 bounds: Interval { earliest: said.earliest - below.max(Span::ZERO), latest },
                 until: sample.asked + lasts.min(SAMPLE_LIFE),
-                local: (!is_in_doubt).then_some(cover.earliest),
+                local: (!is_in_doubt).then(|| sample.said[2].project(now).earliest),
             })
         };
         let newest = of(self.samples.iter().max_by_key(|it| it.asked)?)?;
         let lasting =
             self.samples.iter().filter_map(of).filter(|it| it.lasts_like(newest.until, now));
         let narrowest = lasting.min_by_key(|it| it.bounds.width())?;
-        Some(FarSample { local: newest.local, ..narrowest })
+        // A cover from a time of doubt leaves out the other regions' offsets.
+        let local = newest.local.and(self.samples.iter().filter_map(|it| of(it)?.local).max());
+        Some(FarSample { local, ..narrowest })
     }
 
     pub fn tells_of_far_regions(&self) -> bool {
