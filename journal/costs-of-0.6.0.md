@@ -52,4 +52,4 @@ Each batch of fixes went to a tester who had not written it. Ten of their finds 
 ## What was run on the result
 
 - **1,500 fresh seeds** from 540000000 tripped no check of safety. Seed 540001302 fails progress, and does so alike on 0.5.0. It has four replicas, a leader that is rolled back with no signal, and followers with different entries, like `known_bug_a_restored_leader_splits…`. It was not traced further.
-- **The outside check's scripts** were run again for crashes, wrong answers, leaks, sinks, the clock, the masters, wallets and the API, and for the earlier losses and wrong orders. Three still show their bug, and each is a known issue: the flapping source, the ring, and the narrow capture. A fourth, of wide captures, misses its limit of 3 s by 0.1 to 0.6 s in a debug build, where 0.5.0 takes 2.9 s. The cause was not traced. Those for load and for the operator's commands were not run.
+- **The outside check's scripts** were run again for crashes, wrong answers, leaks, sinks, the clock, the masters, wallets and the API, and for the earlier losses and wrong orders. Three still show their bug, and each is a known issue: the flapping source, the ring, and the narrow capture. A fourth, of wide captures, missed its limit of 3 s, as 0.5.0 does at times: [the check of reservations took up the lanes](bugs/check-of-holds-took-the-lane.md). Those for load and for the operator's commands were not run.

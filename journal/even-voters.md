@@ -76,7 +76,7 @@ Five of its cases were run again on real processes, at 200 transfers a second, a
 - **A restored leader can split its followers.** If no nonce stops it, it gives a second entry to the follower that missed the first. With the fourth voter dead, either entry may have had a quorum, and the group waits for that voter. Nothing is lost, and a write-off says that it may lose transfers. The leader could settle it by saving what it knew to be committed as it exits, but followers would then have to give up an entry on its word.
 - **A power cut that kills two of six machines waits,** because the census misses under a third of them. To let it miss two, a move would have to wait for five of the six, and two dead machines could never be replaced.
 - **Three written-off voters of four no longer have to hear the survivor.** They see what a power cut that killed it would show. Only the masters' memory stops them.
-- **Six voters bear one old disk, where five bear two.** That is the price of doing without two reports.
+- **Six voters bear one old disk that goes unnoticed, where five bear two.** That is the price of doing without two reports. [Those that are noticed](bugs/two-old-disks-of-six.md) cost a wait.
 
 ## A byte too many
 

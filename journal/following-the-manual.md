@@ -33,5 +33,4 @@ Nobody followed the runbook for a full disk, a node that runs twice, replicas th
 ## Messages that are still odd
 
 - With nothing to do, `resume` and `release` say "no such replica" and "no such group", although none was named.
-- `status` ends with "Every group is whole" while it reports a cut link, although `--wait whole` is documented to wait for that link.
 - A write-off prints "Freezing", which the manual keeps for wallets.

@@ -40,6 +40,16 @@ Under `peak`, all of `Ledger::apply`, in which the sums are added, was 2.9% of t
 - With 2,000 groups a lap takes 250 s. A restored group is found at once only if it has lost something that it shared with its first 64 peers.
 - By argument: if B is written off between A's backup and A's restore, A takes B's new sums as a baseline. Only B stops, and A does not reconcile.
 
+## A write-off that hides a rollback
+`known_bug_a_write_off_hides_that_another_group_was_put_back` shows it: A is put back while P waits for a write-off, and P keeps transfers whose legs A has lost. If A owned them, the check after a restart finds that before any resend. These were weighed, and none was built:
+
+| option | why not |
+|---|---|
+| P keeps its old sums, and sends them as of its loss | A deposed survivor's tail can commit what A has aborted, below that time. A would stop for an operator after a plain write-off. |
+| P sends the newest second in which the two posted together | The same false alarm, and it misses a rollback within a second. |
+| A reconciles with P whenever it has restarted since they last agreed | Every power cut with a write-off would make healthy groups read-only. |
+| P names the newest attempt that it confirmed with a leg in A, which A's log must have seen | It is exact, whether A committed or aborted. P must find it in its journal for each peer, and it needs a model and a frame. This is the one to build. |
+
 ## The attack
 It found one way to stop healthy groups, after the [write-off of a third](half-applied.md#the-attack-groups-that-were-not-written-off), which is mended. These were checked by reading, and gave nothing:
 

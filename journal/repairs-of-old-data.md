@@ -88,5 +88,4 @@ In one run that capture was final, and in the other it kept the rest. The hold's
 So the 600, which no wallet shows as paid, can be captured in both. The test compares the two runs. The captures that any group still has never exceed the hold.
 
 ## What is left
-An owner calls a transfer with a lost leg "confirmed" until the review reaches it, as it did before the upgrade. It cannot know that a peer has yet to ask.
 A restore by 0.3.0 did not count a refund whose leg its original's group had lost, and the restored group has no loss to review. The audit names that refund too.

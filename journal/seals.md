@@ -42,7 +42,7 @@ A receipt hashes its block again. It then needs no cluster, and a sealed payment
 I first meant to mark only the period in which a loss is dated. But a loss runs from that date to the write-off, which can be periods later, and the feed tells only its start. So doubt lasts until the seal that notices it is signed.
 That is wider than needed, and a write-off that loses nothing causes it too.
 
-A local restore did not record its origin in the cluster file, so a new chain there would have proved the absence of what the old cluster had confirmed. It now does. One that an earlier release made still does not.
+A local restore did not record its origin in the cluster file, so a new chain there would have proved the absence of what the old cluster had confirmed. It now does. One that an earlier release made does not, so [its first seal declares doubt](bugs/seals-of-old-restores-and-holds.md).
 Loss beyond the ledger's assumptions, as when a majority of disks is rolled back unnoticed, reaches the feed only once an operator accepts it. A seal that is made before then declares no doubt, and `--recheck` finds only the losses of what was already sealed.
 
 ## Speed

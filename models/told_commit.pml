@@ -4,6 +4,9 @@
  *
  * S asks for R's vote, or refuses R's request. Either message has S's commit as a term and an index, and names one entry
  * of S's log with its checksum. R drops a message whose named entry it has with another checksum.
+ *
+ * Or S reports to R's recovery. That names S's last entry too, and tells of the change of members at index 1, with its
+ * checksum. Either entry may be such a change.
  */
 
 #define NONE 0
@@ -33,5 +36,13 @@ init {
 #endif
     assert(!commits || entry == FIRST);
     /* A candidate that is behind still learns from a refusal that its entry is committed. */
-    assert(!(is_refusal && entry == FIRST) || commits)
+    assert(!(is_refusal && entry == FIRST) || commits);
+
+    is_dropped = s_last <= r_last && entry == SECOND;
+#ifdef ANY_CHANGE_WILL_DO
+    commits = !is_dropped && entry != NONE;
+#else
+    commits = !is_dropped && entry != NONE && entry != SECOND;
+#endif
+    assert(commits == (entry == FIRST))
 }

@@ -5,6 +5,9 @@
  * - Its own attempts that are undecided when the read arrives, unless an earlier leader began them.
  * - Those that neither follower had when it answered the front's round, and that the leader has not applied since.
  *
+ * The round may begin before the read is sent, and be complete before it arrives. After its wait, the read need not
+ * move up to the leader's own attempts either.
+ *
  * No clock is trusted, so the read begins at the lowest timestamp. The leader keeps its term: see `strong.pml`.
  */
 
@@ -25,7 +28,7 @@ byte proposed, announced, applied, held[2];
 byte told, newest;
 
 mtype read = idle;
-byte at, owed, voted;
+byte at, owed, voted, by_round = TRANSFERS;
 bool has_answered[2];
 byte answer[2];
 
@@ -36,6 +39,12 @@ byte answer[2];
 #define may_be_told(t) (blocks(t) && kind[t] == remote)
 #else
 #define may_be_told(t) (blocks(t) && kind[t] != own)
+#endif
+
+#ifdef PASSES_OVER_INHERITED
+#define moves_to(t) (t < voted && kind[t] == remote -> timestamp[t] : 0)
+#else
+#define moves_to(t) (t < voted && kind[t] != own -> timestamp[t] : 0)
 #endif
 
 inline post(t) { is_posted[t] = true; newest = max(newest, timestamp[t]) }
@@ -89,15 +98,13 @@ active proctype world() {
 #elif defined(ONLY_FOLLOWERS_VOTE)
     :: d_step { read == waiting && has_answered[0] && has_answered[1] -> voted = min(voted, max(answer[0], answer[1])) }
 #else
-    :: d_step {
-        read == waiting && has_answered[0] && has_answered[1] ->
-        voted = min(voted, max(applied, max(answer[0], answer[1])))
-    }
+    :: d_step { has_answered[0] && has_answered[1] -> by_round = max(applied, max(answer[0], answer[1])) }
+    :: d_step { read == waiting -> voted = min(voted, by_round) }
 #endif
     :: d_step {
         read == waiting && !blocks(0) && !blocks(1) ->
-        /* P1. It moves up only to the commits that were prepared up to `voted`. */
-        assert(max(at, max((voted > 0 -> timestamp[0] : 0), (voted > 1 -> timestamp[1] : 0))) >= owed)
+        /* P1. It moves up only to others' commits that were prepared up to `voted`. */
+        assert(max(at, max(moves_to(0), moves_to(1))) >= owed)
     }
     od
 }

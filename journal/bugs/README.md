@@ -110,6 +110,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [backup-unreadable-later-segment](backup-unreadable-later-segment.md): one unreadable segment blocked the restore of all earlier times.
 - [limited-statement-looked-complete](limited-statement-looked-complete.md): a statement that its limit cut short looked complete.
 - [watermark-of-an-empty-partition](watermark-of-an-empty-partition.md): a partition without groups sent a watermark from the future.
+- [seals-of-old-restores-and-holds](seals-of-old-restores-and-holds.md): a receipt proved too much after an old restore, and too little of a hold.
 
 ## The references, and one machine's clock
 For the rules as they stand, see clock.md.
@@ -298,6 +299,7 @@ For the rules as they stand, see [Moving](../../docs/replication.md#moving).
 - [masters-word-in-the-census](masters-word-in-the-census.md): the masters' word in a census: missing before an upgrade is final, and of any age after.
 - [stops-with-a-majority-up](stops-with-a-majority-up.md): groups that stop with a majority up on good disks.
 - [release-of-a-half-refilled-replica](release-of-a-half-refilled-replica.md): a release took a replica that was only half refilled.
+- [two-old-disks-of-six](two-old-disks-of-six.md) †: a minority of old disks lost a transfer.
 
 ## Write-offs that left two groups, or passed over a copy
 For the rules as they stand, see [The operator's word](../../docs/replication.md#operator-commands).
@@ -325,6 +327,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [freezes-that-raced](freezes-that-raced.md): a write-off that was run again could refuse its own freeze.
 - [sole-voter-erased-a-commit](sole-voter-erased-a-commit.md): a sole voter erased a transfer that it had confirmed.
 - [written-off-nodes-had-to-vote](written-off-nodes-had-to-vote.md): `replace` needed the vote of a node that was written off.
+- [operators-slips](operators-slips.md): three commands went ahead although a master or a peer knew better.
 
 ## What a write-off left behind
 - [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.
@@ -357,6 +360,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [lost-ends-of-holds](lost-ends-of-holds.md): the lost end of a hold was counted wrongly, in two ways.
 - [lost-draw-in-a-tie](lost-draw-in-a-tie.md): a lost refund was paid twice if a payment shared its timestamp.
 - [export-after-a-write-off](export-after-a-write-off.md): an export listed legs that were never posted.
+- [confirmed-before-the-review](confirmed-before-the-review.md): a lost leg of an old release was called confirmed for a time.
 
 ## Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.

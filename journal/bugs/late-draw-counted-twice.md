@@ -20,7 +20,9 @@ But the group knows the true timestamp as it posts, since the owner's Commit has
 The search above remains for notes of 0.4.0. The test is `a_late_note_counts_once_although_its_group_has_yet_to_reconcile`. No test makes two draws share a timestamp.
 Since then a group [prepares nothing for an owner that it awaits](captures-lost-in-turn.md#a-disk-that-returns), so that scene no longer leads to a late posting either.
 
-**A note of 0.4.0 does count twice** in that scene, if the upgrade comes just before the second write-off. `known_bug_a_late_note_of_release_0_4_counts_twice` shows it, since the simulator's 0.4.0 now lacks both of those rules. It is left open: it takes two write-offs that lose data, and only ever declines.
+**A note of 0.4.0 still counted twice** in that scene, if the upgrade came just before the second write-off. The simulator's 0.4.0 lacks both of those rules, and showed it.
+So a group now lists no notes while the owner of such a late posting has yet to list its transfers, which give the true timestamp. To wait until it has reconciled with that owner could deadlock, since that needs the owner's notes too.
+The asker stays read-only for as long, also if the owner is down. `a_late_note_of_release_0_4_counts_once…` is the test that was expected to fail.
 
 **The cost** of the first fix. No format or frame has changed. A page of notes takes a pass over the group's late postings, and a late note takes one over its lost legs.
 

@@ -14,4 +14,6 @@ A report of a recovery commits a change of members in the same way. It now does 
 
 **The cost.** None on a transfer's path. A voter no longer learns a commit from a candidate whose log it does not have.
 
-**What is left.** If the first and the second entry are two different changes of members, a report can still commit the wrong one. No seed has shown that. A report would need the checksum of its change.
+**Two different changes** at one index still passed for each other, and so did two like changes after different entries. No seed showed that: it was found by reading.
+The members now keep the checksum of the entry that last changed them, and a report commits only an entry with that checksum. To read it from the log at each report would fail once the log is compacted.
+`a_report_commits_its_own_change_of_members_and_no_second_one` shows both. Checkpoints and reports grow by eight bytes once a group's members have changed. A change that was applied under format 28 has no checksum, and is judged as before.

@@ -8,6 +8,7 @@ use meridian_node::{ArchiveOptions, LogOutput, Options};
 
 use crate::backup::KeyArg;
 use crate::common::{ProcessArgs, Usage, duration};
+use crate::operate::second_opinion;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,8 +52,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (name, cluster) = args.process.load()?;
     if args.create {
+        second_opinion::check_never_served(&cluster, &name)?;
         return meridian_node::create(&cluster, &name);
     } else if args.take_file {
+        second_opinion::check_may_be_taken(&cluster, &name)?;
         return meridian_node::take_file(&cluster, &name);
     }
     let cluster = meridian_node::caught_up(&cluster, &name)?;

@@ -191,6 +191,12 @@ fn sentence(proved: &Proved) -> String {
                     text += &format!(" (held {})", word(&leg["held"]));
                 }
             }
+            if let Some(legs) = content["hold_legs"].as_array() {
+                text += ", for";
+                for leg in legs {
+                    text += &format!(" {}:{}", word(&leg["wallet"]), word(&leg["change"]));
+                }
+            }
             for field in ["original", "expires", "terms", "valid_until", "reference"] {
                 if content[field].is_string() {
                     text += &format!(", {field} \"{}\"", word(&content[field]));

@@ -3,7 +3,7 @@
 //! Where a wallet is, and who may vote on it, is computed from these. So a data folder remembers
 //! them, and two nodes talk only if they agree on them.
 
-use meridian_model::NodeId;
+use meridian_model::{Format, NodeId};
 
 use crate::{ClusterFile, Error, Node, Restored, Result};
 
@@ -53,20 +53,36 @@ impl Node {
     }
 }
 
+/// The first format whose new clusters have a [`ClusterFile::lane_step`].
+const SPREADS_REPLICAS: Format = 29;
+
 impl ClusterFile {
+    pub(crate) fn founders(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.joined == 0)
+    }
+
+    /// See [`Topology::lane_step`](meridian_model::Topology::lane_step).
+    pub(crate) fn lane_step(&self) -> u32 {
+        let led = self.groups.div_ceil(self.founders().count().max(1) as u32);
+        let spreads = self.formats_until(0).any(|it| it.format >= SPREADS_REPLICAS)
+            && self.founders().all(|node| led < node.lanes.into());
+        if spreads { led } else { 0 }
+    }
+
     fn shape(&self) -> String {
         self.shape_with(self.restored.as_ref())
     }
 
     pub(crate) fn shape_with(&self, origin: Option<&Restored>) -> String {
         let Self { regions, shards, groups, replicas, .. } = self;
-        let founders = self.nodes.iter().filter(|node| node.joined == 0).count();
+        let founders = self.founders().count();
+        let spread = if self.lane_step() > 0 { " of format 29 or later" } else { "" };
         let origin = origin.map_or(String::new(), |Restored { series, ts, .. }| {
             format!(", restored from series = {series}, ts = {ts}")
         });
         format!(
             "regions = {regions}, shards = {shards}, groups = {groups}, replicas = {replicas}, \
-             {founders} founders{origin}"
+             {founders} founders{spread}{origin}"
         )
     }
 

@@ -48,15 +48,18 @@ impl Default for LocalLayout {
     }
 }
 
-const GROUPS_PER_NODE: u16 = 6;
+const GROUPS_PER_NODE: u32 = 6;
+/// In all, where one for each lane would be too few. Messages grow with the pairs of groups.
+const GROUPS_TO_MOVE: u32 = 18;
 const LANES_USUAL: u16 = 3;
 const MANY_GROUPS_PER_NODE: usize = 64;
 
 /// Few enough groups that each one's batches are large, and enough to share out evenly over the
 /// lanes and to move in small pieces when the cluster grows.
 pub fn default_groups(shards: u32, nodes: u32, lanes: u16, regions: u32) -> u32 {
-    let each = if lanes < LANES_USUAL { GROUPS_PER_NODE } else { lanes.min(GROUPS_PER_NODE) };
-    shards.min((u32::from(each) * nodes).next_multiple_of(regions.max(1)))
+    let least = if lanes < LANES_USUAL { GROUPS_TO_MOVE.div_ceil(nodes.max(1)).max(2) } else { 0 };
+    let each = least.next_multiple_of(lanes.max(1).into()).max(lanes.into()).min(GROUPS_PER_NODE);
+    shards.min((each * nodes).next_multiple_of(regions.max(1)))
 }
 
 /// For a cluster on real hosts. A fourth replica costs a third more memory and disk, and no latency. Across regions it
@@ -350,4 +353,5 @@ fn the_default_groups_share_out_evenly_over_the_default_lanes() {
     assert_eq!([2, 10, 16, 32, 256].map(layout), [(1, 18), (2, 18), (3, 9), (3, 9), (3, 9)]);
     assert_eq!([36, 2_000].map(|groups| default_lanes(32, 3, Some(groups))), [3, 6]);
     assert_eq!([0, 5, 6, 256].map(|lanes| default_groups(64, 3, lanes, 1)), [18, 15, 18, 18]);
+    assert_eq!([1, 2, 3].map(|lanes| default_groups(2_000, 9, lanes, 3)), [18, 18, 27]);
 }

@@ -121,6 +121,29 @@ fn leaders_follow_weight_and_cover_the_lanes() {
     }
 }
 
+/// The most replicas that any lane has.
+fn most_on_a_lane(topology: &Topology) -> usize {
+    let replicas = (0..).zip(&topology.placement).flat_map(|(group, place)| {
+        place.wanted.iter().map(move |&node| topology.endpoint(node, group))
+    });
+    let mut lanes = Vec::from_iter(replicas);
+    lanes.sort();
+    lanes.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap()
+}
+
+#[test]
+fn with_few_groups_each_replica_has_a_lane_unless_an_earlier_release_founded_the_cluster() {
+    for (nodes, regions, groups, lanes) in [(18, 3, 36, 6), (9, 3, 9, 3), (3, 1, 3, 3)] {
+        let new = cluster(nodes, regions, groups, lanes);
+        let mut old = new.clone();
+        old.formats[0].format = 28;
+        assert_eq!([&new, &old].map(|it| most_on_a_lane(&it.topology())), [1, 3]);
+        assert!(new.roster().contradicts(old.roster().file_version()), "their lanes differ");
+        assert_eq!(grown(&new, 0).topology().lane_step, new.topology().lane_step);
+    }
+    assert_eq!(cluster(18, 3, 108, 6).topology().lane_step, 0);
+}
+
 #[test]
 fn replicas_avoid_sharing_a_machine() {
     let mut cluster = cluster(8, 1, 100, 1);

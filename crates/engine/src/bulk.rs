@@ -58,8 +58,12 @@ impl Job {
         };
         let read: usize = rows.events.iter().map(Event::rows).sum();
         let left = limit.saturating_sub(read as u32);
-        self.events.append(&mut rows.events);
         self.rest = page.next.filter(|_| left > 0).map(|scan| (scan, left));
+        if self.events.is_empty() {
+            std::mem::swap(&mut self.events, &mut rows.events);
+            self.events.reserve_exact(self.rest.map_or(0, |_| left as usize));
+        }
+        self.events.append(&mut rows.events);
         if self.rest.is_none() {
             rows.events = std::mem::take(&mut self.events);
         }
@@ -176,6 +180,12 @@ impl BulkReads {
         let Some(group) = groups.get(job.group) else { return self.finish(job, None) };
         let ledger = group.safe_at(job.at, &job.query).filter(|_| !job.query.is_strong());
         let Some(ledger) = ledger else { return self.finish(job, None) };
+        // After a write-off, the ledger cannot tell which declines are in doubt until it has logged the loss.
+        if matches!(job.query, Query::Scan { scan: Scan::Feed { .. }, .. })
+            && ledger.may_have_unlogged_loss(group.replica.term())
+        {
+            return self.finish(job, Some(Answer::Again));
+        }
         let how = if let Query::Balances { how, .. } = job.query { how } else { ReadMode::Waiting };
         let done = job.balances.len() / how.width();
         let unread = job.unread();

@@ -467,6 +467,9 @@ impl<D: Disk> Engine<D> {
     fn hand_to_group(&mut self, from: Endpoint, id: GroupId, message: &LedgerMessage) {
         let lane = &mut self.lane;
         self.busy = true;
+        if let LedgerMessage::Credits(batch) = message {
+            lane.turn.batching.note_credits(batch.rows.len());
+        }
         match self.groups.mark_dirty(id) {
             Some(group) => group.receive(lane, from, message),
             None => group::turn_away(lane, from, id, None, message),

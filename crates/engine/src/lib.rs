@@ -34,7 +34,7 @@ mod restore;
 #[cfg(feature = "sabotage")]
 pub use meridian_commit::leader::UnderWay;
 pub use meridian_links::relay;
-pub use meridian_protocol::batching::{Period, Rounds};
+pub use meridian_protocol::batching::{LinkKind, Period, Rounds};
 pub use meridian_protocol::ports::{self, *};
 pub use meridian_protocol::sizes::FRAME_BYTES_MAX;
 pub use meridian_protocol::timing::{

@@ -34,13 +34,18 @@ const RING_NODES: usize = 6;
 const SPARES_MAX: usize = 256;
 const SPARE_BYTES_MAX: usize = 64 << 10;
 
+/// How a frame is to be sent: as the most pressing of its messages. See [`Effect::Send`].
+#[derive(Default)]
+struct Sending {
+    direct: bool,
+    hurries: bool,
+    ride: Ride,
+}
+
 #[derive(Default)]
 struct Link {
     frame: Vec<u8>,
-    /// Whether the frame holds a message that [`Message::is_urgent`].
-    urgent: bool,
-    /// The earliest of its messages'.
-    ride: Ride,
+    sending: Sending,
     /// In this turn, since it has a message whose delay could cost an election.
     must_leave: bool,
     /// Zero until a boot has answered a challenge.
@@ -106,7 +111,7 @@ pub struct Links {
     streams_at: Monotonic,
     /// Buffers that the driver has given back. The last is the likeliest to be in the cache.
     spare: Vec<Vec<u8>>,
-    closed: Vec<(Endpoint, Vec<u8>, bool, Ride)>,
+    closed: Vec<(Endpoint, Vec<u8>, Sending)>,
 }
 
 impl Links {
@@ -142,7 +147,8 @@ impl Links {
     fn frame_for(&mut self, to: Endpoint, message: &Message, is_urgent: bool) -> &mut Vec<u8> {
         let link = self.links.entry(to).or_default();
         if link.frame.len() > FRAME_BYTES_FULL {
-            self.closed.push((to, std::mem::take(&mut link.frame), true, Ride::None));
+            let at_once = Sending { direct: true, hurries: true, ride: Ride::None };
+            self.closed.push((to, std::mem::take(&mut link.frame), at_once));
         }
         if link.frame.is_empty() {
             link.frame = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(FRAME_BYTES_FIRST));
@@ -152,8 +158,9 @@ impl Links {
         if matches!(message, Message::Replica { .. } | Message::Digests { .. }) {
             link.nonces.keep();
         }
-        link.urgent |= is_urgent;
-        link.ride = link.ride.min(message.ride());
+        link.sending.direct |= is_urgent;
+        link.sending.hurries |= is_urgent && message.hurries();
+        link.sending.ride = link.sending.ride.min(message.ride());
         link.must_leave |= matches!(message, Message::Replica { .. });
         prefetch_end(&link.frame);
         &mut link.frame
@@ -437,18 +444,13 @@ impl Links {
                 link.streak = 0;
                 return true;
             }
-            let direct = std::mem::take(&mut link.urgent);
-            self.closed.push((
-                to,
-                std::mem::take(&mut link.frame),
-                direct,
-                std::mem::take(&mut link.ride),
-            ));
+            let sending = std::mem::take(&mut link.sending);
+            self.closed.push((to, std::mem::take(&mut link.frame), sending));
             false
         });
         let (mut frames, mut bytes) = (0, 0);
         let backlog_ms = (self.lags.own_backlog().as_micros() / 1_000) as u16;
-        for (to, mut frame, direct, ride) in self.closed.drain(..) {
+        for (to, mut frame, Sending { direct, hurries, ride }) in self.closed.drain(..) {
             self.sequence += 1;
             let link = self.links.get_mut(&to).expect("it has a frame");
             let gap = now - std::mem::replace(&mut link.sent_at, now);
@@ -476,7 +478,7 @@ impl Links {
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;
             bytes += frame.len() as u64;
-            effects.push(Effect::Send { to, frame, direct, ride });
+            effects.push(Effect::Send { to, frame, direct, hurries, ride });
         }
         (frames, bytes)
     }

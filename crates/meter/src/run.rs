@@ -57,6 +57,7 @@ fn topology(case: &Case) -> Topology {
         nodes: (0..NODES).map(node).collect(),
         placement: (0..case.groups).map(place).collect(),
         stripe: NODES.into(),
+        lane_step: 0,
     }
 }
 

@@ -192,24 +192,42 @@ pub const fn charge_for_frames(bytes: usize) -> usize {
     bytes + bytes / 2
 }
 
-// Reads and wide transfers. Their cost is counted in weight, of which an ordinary transfer has one.
+// The cost of a request is counted in weight, of which an ordinary transfer has one. Admission, every queue in which
+// tokens take turns, and the limits on reads and wide transfers all go by it.
+
+/// A payment with two fees, or an exchange, is still an ordinary one. An operation is planned, and is in no section.
+/// journal/admission-by-cost.md has what each kind was measured to take.
+#[inline(always)]
+pub const fn weight_of_write(legs: usize, is_operation: bool, memo_bytes: usize) -> usize {
+    let of_legs = if is_operation { 1 + legs } else { legs.saturating_sub(3) / LEGS_PER_WEIGHT };
+    1 + of_legs + memo_bytes / MEMO_BYTES_PER_WEIGHT
+}
+
+#[inline(always)]
+pub const fn weight_of_read(wallets: usize) -> usize {
+    1 + wallets / WALLETS_PER_WEIGHT
+}
 
 impl Request {
-    /// The work that it is for the lane that takes it in.
+    /// The work that it is for the lanes.
     #[inline]
     pub fn weight(&self) -> usize {
-        1 + match self {
-            Self::Transfer(transfer) => transfer.legs.len() / LEGS_PER_WEIGHT,
-            Self::Balances { .. } if self.asks_every_group() => EVERY_GROUP_WEIGHT - 1,
-            Self::Balances { wallets, .. } => wallets.len() / 4,
-            Self::Wallets { wallets, .. } | Self::Settled { wallets } => wallets.len() / 4,
-            Self::Open { wallets, .. } => wallets.len() / 64,
-            Self::OpenNamed { wallets, .. } => wallets.len() / 4,
+        match self {
+            Self::Transfer(it) => {
+                weight_of_write(it.legs.len(), it.operation.is_some(), it.memo.bytes().len())
+            }
+            Self::Balances { .. } if self.asks_every_group() => EVERY_GROUP_WEIGHT,
+            Self::Balances { wallets, .. } => weight_of_read(wallets.len()),
+            Self::Wallets { wallets, .. } | Self::Settled { wallets } => {
+                weight_of_read(wallets.len())
+            }
+            Self::Open { wallets, .. } => 1 + wallets.len() / OPENED_PER_WEIGHT,
+            Self::OpenNamed { wallets, .. } => 1 + wallets.len() / 4,
             // It has one row, for which it seeks in each run.
-            Self::Scan { scan: crate::Scan::Name { .. }, .. } => 2,
+            Self::Scan { scan: crate::Scan::Name { .. }, .. } => 3,
             // The page itself is read later, in the time that is set aside for bulk reads.
-            Self::Scan { .. } => PAGE_WEIGHT - 1,
-            Self::Now | Self::Lookup(_) | Self::Find(_) | Self::Line(..) => 0,
+            Self::Scan { .. } => PAGE_WEIGHT,
+            Self::Now | Self::Lookup(_) | Self::Find(_) | Self::Line(..) => 1,
         }
     }
 
@@ -234,7 +252,11 @@ impl Request {
     }
 }
 
-pub const LEGS_PER_WEIGHT: usize = 4;
+pub const LEGS_PER_WEIGHT: usize = 2;
+pub const WALLETS_PER_WEIGHT: usize = 4;
+const OPENED_PER_WEIGHT: usize = 16;
+/// So a reference alone adds nothing.
+pub const MEMO_BYTES_PER_WEIGHT: usize = crate::REFERENCE_BYTES_MAX + 1;
 pub const PAGE_WEIGHT: usize = 16;
 /// Such a read is a wide one. As many fit in that limit as a token may have long reads, and few more.
 const EVERY_GROUP_WEIGHT: usize = 128;
@@ -258,7 +280,7 @@ pub enum Metered {
     Wide,
     /// Of journals and audits.
     Page,
-    /// Admission counts requests, so without this a few hundred could fill a lane.
+    /// Each is done in one step, which other transfers wait for.
     WideTransfer,
     /// What a node makes of a past read that may need the archive, whose store may hang.
     Archived,
@@ -327,8 +349,8 @@ impl Metered {
             Self::Wide => (Limit::WideReads, 5_120, 250_000, 1_000),
             // The lanes' share of time for bulk reads is what limits their rate.
             Self::Page => (Limit::Pages, PAGES_AT_ONCE * PAGE_WEIGHT, usize::MAX, 5_000),
-            // Sixteen of the widest at once, and a million legs a second.
-            Self::WideTransfer => (Limit::WideTransfers, 4_096, 250_000, 1_000),
+            // Sixteen of the widest plain ones at once, and a million legs a second.
+            Self::WideTransfer => (Limit::WideTransfers, 8_192, 500_000, 1_000),
         };
         let beside_payers = match self {
             Self::Wide => per_second / 4,
@@ -365,9 +387,10 @@ const _: () = assert!(Metered::Small.limit().under_way >= 2 * SUBMISSION_WEIGHT)
 pub const LIMITED_REQUESTS: usize = Metered::Small.limit().under_way
     + 3 * (Metered::Past.limit().under_way
         + Metered::Future.limit().under_way
-        + Metered::Wide.limit().under_way / (1 + SMALL_READ_WALLETS / 4)
-        + Metered::WideTransfer.limit().under_way / (1 + SMALL_TRANSFER_LEGS / 4)
-        + PAGES_AT_ONCE);
+        + Metered::Wide.limit().under_way / weight_of_read(SMALL_READ_WALLETS)
+        + PAGES_AT_ONCE)
+    // An auditor sends none of these.
+    + 2 * (Metered::WideTransfer.limit().under_way / weight_of_write(SMALL_TRANSFER_LEGS, false, 0));
 
 // Statements, journals, audits and feeds.
 
@@ -457,4 +480,27 @@ fn only_a_transfer_of_many_legs_is_metered() {
         Metered::of(&Request::Transfer(transfer), |_| false)
     };
     assert_eq!([kind(64), kind(65)], [None, Some(Metered::WideTransfer)]);
+}
+
+#[test]
+fn a_transfer_weighs_the_same_in_each_of_its_forms() {
+    use crate::{Conditions, Currency, Leg, Memo, SmallRequest, SmallRequests, Transfer};
+    let weights =
+        [(2, 0), (3, 140), (16, 0), (16, 140), (2, 1_000)].map(|(legs, memo): (u64, _)| {
+            let change = |wallet| if wallet == 0 { 1 - legs as i64 } else { 1 };
+            let all = (0..legs).map(|wallet| Leg { wallet, change: change(wallet) }).collect();
+            let text = "x".repeat(memo);
+            let memo = if memo > 140 {
+                Memo::new("", [""; 0], [("name", &*text)]).unwrap()
+            } else {
+                (&*text).into()
+            };
+            let transfer = Transfer::new(1, None, all, Some(Currency(*b"EUR")), memo).unwrap();
+            let (request, mut packed) = (Request::Transfer(transfer), SmallRequests::default());
+            packed.push(SmallRequest::of(&request).unwrap(), Conditions::default());
+            let unpacked: usize = packed.iter().map(|it| it.0.weight(legs as usize)).sum();
+            assert_eq!([packed.weight(), unpacked], [request.weight(); 2]);
+            request.weight()
+        });
+    assert_eq!(weights, [1, 1, 7, 7, 8]);
 }

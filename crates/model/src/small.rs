@@ -3,7 +3,7 @@
 
 use meridian_time::Timestamp;
 
-use crate::limits::{LEGS_PER_WEIGHT, SMALL_READ_WALLETS};
+use crate::limits::{MEMO_BYTES_PER_WEIGHT, SMALL_READ_WALLETS, weight_of_read, weight_of_write};
 use crate::packing::Unpacker;
 use crate::{Few, Identity, Leg, PlainTransfer, ReadAt, Request, WalletId};
 
@@ -42,11 +42,12 @@ impl<'a> SmallRequest<'a> {
         }
     }
 
-    /// As [`Request::first_wallet`].
+    /// The wallet whose lane takes it. Clients choose the node by a read's first wallet, so its last is the likeliest to
+    /// be led elsewhere. Then only one of a node's lanes asks each such group.
     #[inline(always)]
-    pub fn first_wallet(self) -> WalletId {
+    pub fn lane_wallet(self) -> WalletId {
         match self {
-            Self::Read(read) => read.wallets[0],
+            Self::Read(read) => read.wallets[read.wallets.len() - 1],
             Self::Transfer(transfer) => transfer.identity.owner,
         }
     }
@@ -55,8 +56,10 @@ impl<'a> SmallRequest<'a> {
     #[inline(always)]
     pub fn weight(self) -> usize {
         match self {
-            Self::Read(read) => 1 + read.wallets.len() / 4,
-            Self::Transfer(transfer) => 1 + transfer.legs.len() / LEGS_PER_WEIGHT,
+            Self::Read(read) => weight_of_read(read.wallets.len()),
+            Self::Transfer(transfer) => {
+                weight_of_write(transfer.legs.len(), false, transfer.memo.bytes().len())
+            }
         }
     }
 }
@@ -108,6 +111,32 @@ impl<'a> PackedTransfer<'a> {
     pub fn legs(self) -> impl Iterator<Item = Leg> {
         let mut input = Unpacker(self.bytes);
         (0..input.leg_count().expect(PACKED)).map(move |_| input.leg().expect(PACKED))
+    }
+
+    /// It may be zero for a memo that is too short to weigh anything.
+    #[inline(always)]
+    fn long_memo_bytes(self) -> usize {
+        if self.length < MEMO_BYTES_PER_WEIGHT { 0 } else { self.memo_bytes() }
+    }
+
+    #[inline(never)]
+    fn memo_bytes(self) -> usize {
+        let mut input = Unpacker(self.bytes);
+        (0..input.leg_count().expect(PACKED)).for_each(|_| _ = input.leg());
+        let legs_end = self.bytes.len() - input.0.len();
+        let currency = Unpacker(self.content()).plain_currency(legs_end).expect(PACKED);
+        self.length - legs_end - currency.map_or(0, |it| it.0.len())
+    }
+}
+
+impl PackedRequest<'_> {
+    /// As [`Request::weight`], for one that is known to name so many wallets.
+    #[inline(always)]
+    pub fn weight(self, wallets: usize) -> usize {
+        match self {
+            Self::Read { .. } => weight_of_read(wallets),
+            Self::Transfer(it) => weight_of_write(wallets, false, it.long_memo_bytes()),
+        }
     }
 }
 

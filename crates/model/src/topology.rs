@@ -159,6 +159,9 @@ pub struct Topology {
     /// The number of founding nodes. Leaders are dealt to nodes in turn, so dividing by it first
     /// keeps one node's leaders from all falling on one lane.
     pub stripe: u32,
+    /// If the founders lead fewer groups than they have lanes: how many each leads. The groups of one
+    /// founder then begin so many lanes after those of the last, so that no lane is left empty. Otherwise zero.
+    pub lane_step: u32,
 }
 
 impl Topology {
@@ -198,6 +201,7 @@ impl Topology {
     #[inline]
     pub fn endpoint(&self, node: NodeId, group: GroupId) -> Endpoint {
         let lanes = u32::from(self.nodes[usize::from(node)].lanes);
-        Endpoint { node, lane: (group / self.stripe % lanes) as u16 }
+        let (round, founder) = (group / self.stripe, group % self.stripe);
+        Endpoint { node, lane: ((founder * self.lane_step + round) % lanes) as u16 }
     }
 }

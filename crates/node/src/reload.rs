@@ -73,6 +73,7 @@ pub fn peers(cluster: &ClusterFile, me: NodeId, direct_peers_max: usize) -> Vec<
         address: node.peer.clone(),
         lookup: Default::default(),
         delay: if node.region == region { Duration::ZERO } else { crossing },
+        is_far: node.region != region,
         relays: relays[usize::from(id)],
         is_revoked: cluster.is_node_revoked(id),
     };

@@ -8,14 +8,17 @@
 //! Under a steady load the node *keeps rounds*: every request waits for the next batch, however light the
 //! load is. Its other threads then know when they will be needed, and sleep in between.
 //!
-//! Nothing here waits for an answer or times one, so no slow leader, disk, wallet or clock can hold
+//! Nothing here waits for an answer, so no slow leader, disk, wallet or clock can hold
 //! up the batches of the others. Only cost depends on it: a node that is out of step answers the same.
+
+mod arrivals;
 
 use meridian_model::Topology;
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
 use crate::ports::{Load, Percent, Ride};
 use crate::timing::SWEEP;
+use arrivals::{Arrivals, BETWEEN_PROPOSALS};
 
 /// The shortest period but zero. Below it, the timers would cost more than the batches save.
 const PERIOD_MIN: Span = Span::from_micros(750);
@@ -44,6 +47,14 @@ const HEAVY: Percent = 210;
 /// The least period under a heavy load across regions. A batch is split among many more lanes there, and a commit
 /// takes five times as long anyway. It lasts until the load has halved, since it saves a good part of that itself.
 const PERIOD_ACROSS_REGIONS: Period = Period(Span::from_millis(12));
+/// Under a steady load it is taken from this load on. Nodes that share a load then seldom differ in their periods.
+const HEAVY_IF_STEADY: Percent = 170;
+/// Across regions a steady load has [`PERIOD_AMPLE`] from [`THREAD_FULL`], until it is this light.
+const AMPLE_ACROSS_REGIONS_UNTIL: Percent = 40;
+/// Across regions a dozen rounds are under way at once, so answers, votes and commits are due at every moment. Each
+/// would have a packet to itself, on every link. These gaps halve the packets. See journal/packets-across-regions.md.
+const NEAR_GAP_MIN: Span = Span::from_millis(1);
+const FAR_GAP_MIN: Span = Span::from_millis(3);
 /// With more other nodes than this, a cluster is *large*, and most of them are reached through hubs.
 pub const DIRECT_PEERS_MAX: usize = 63;
 /// A lane of a large cluster across regions keeps the longest rounds from so many requests a second, until it has
@@ -61,6 +72,8 @@ const BATCH_FULL: usize = 2_048;
 const WITHHELD_USUAL: Percent = 25;
 /// For each such step beyond that, a node waits once more as long as its load is worth.
 const WITHHELD_STEP: i64 = 10;
+/// More than a lane's guess at true time moves between two turns.
+const IN_TIME: Span = Span::from_micros(50);
 /// The least time for which a payment waits for money that may be a hop behind it.
 const DECLINE_WAIT: Span = Span::from_millis(1);
 
@@ -131,10 +144,16 @@ impl Period {
         self.sixteenths(2)
     }
 
-    /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
-    /// In a cluster that has a `beat`, that spaces all packets instead.
-    pub fn link_gap(self, beat: Span) -> Span {
-        self.sixteenths(if beat == Span::ZERO { 8 } else { 0 })
+    /// The least time between two packets to a peer, unless a frame hurries. In a cluster that has a `beat`,
+    /// that spaces all packets instead.
+    pub fn link_gap(self, link: LinkKind, beat: Span, rounds: Option<Rounds>) -> Span {
+        match rounds.filter(|it| it.are_across_regions) {
+            _ if beat > Span::ZERO => Span::ZERO,
+            Some(_) if link.is_far => self.sixteenths(8).max(FAR_GAP_MIN),
+            Some(_) => self.sixteenths(3).max(NEAR_GAP_MIN),
+            None if link.is_direct => Span::ZERO,
+            None => self.sixteenths(8),
+        }
     }
 
     fn sixteenths(self, count: i64) -> Span {
@@ -142,14 +161,30 @@ impl Period {
     }
 }
 
+/// What a link's gap depends on.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkKind {
+    /// It leads to another region.
+    pub is_far: bool,
+    /// It leads to a replica or a witness of ours.
+    pub is_direct: bool,
+}
+
 /// When the batches of a node that keeps rounds start.
 #[derive(Clone, Copy, Debug)]
 pub struct Rounds {
     pub until_next: Span,
     pub between: Span,
+    /// Whether they are those of a cluster that spans regions, and is not large.
+    pub are_across_regions: bool,
 }
 
 impl Rounds {
+    /// Whether they are so long that the load is mostly rows, which cost the same on any thread.
+    pub fn are_long(self) -> bool {
+        self.are_across_regions && self.between >= PERIOD_AMPLE
+    }
+
     /// Whether a packet will soon leave that such a frame can wait for.
     pub fn has_ride(self, ride: Ride, is_syncing: impl FnOnce() -> bool) -> bool {
         match ride {
@@ -182,6 +217,7 @@ pub struct Batching {
     decline_at: Option<Monotonic>,
     busy_until: Monotonic,
     expects_until: Monotonic,
+    arrivals: Arrivals,
 }
 
 impl Batching {
@@ -203,6 +239,22 @@ impl Batching {
         self.is_large && self.is_across_regions && (least..most).contains(&load.requests_per_s)
     }
 
+    /// Across regions a round costs more, and a wait for it matters less.
+    fn least_period(&self, load: Load) -> Period {
+        let heavy = match load.is_steady {
+            _ if self.period >= PERIOD_ACROSS_REGIONS => HEAVY / 2,
+            true => HEAVY_IF_STEADY,
+            false => HEAVY,
+        };
+        let is_ample = self.period.0 >= PERIOD_AMPLE;
+        let full = if is_ample { AMPLE_ACROSS_REGIONS_UNTIL } else { THREAD_FULL };
+        match self.is_across_regions {
+            true if load.node > heavy => PERIOD_ACROSS_REGIONS,
+            true if load.is_steady && load.node >= full => Period(PERIOD_AMPLE),
+            _ => Period::default(),
+        }
+    }
+
     pub fn begin_turn(
         &mut self,
         now: Monotonic,
@@ -210,15 +262,13 @@ impl Batching {
         load: Load,
     ) {
         let middle = |it: Interval| Span::from_nanos((it.earliest + it.error_bound()).as_nanos());
-        let heavy = if self.period >= PERIOD_ACROSS_REGIONS { HEAVY / 2 } else { HEAVY };
+        let least = self.least_period(load);
         let keeps_large_rounds = self.keeps_large_rounds(load);
         (self.period, self.load, self.now) = (self.period.next(load), load, now);
         if keeps_large_rounds {
             (self.period, self.load.is_steady) = (Period(PERIOD_MAX), true);
         }
-        if self.is_across_regions && load.node > heavy {
-            self.period = self.period.max(PERIOD_ACROSS_REGIONS);
-        }
+        self.period = self.period.max(least);
         let is_ample_nearby = load.is_ample && load.node <= HEAVY && !self.is_across_regions;
         if is_ample_nearby && self.period.0 == PERIOD_AMPLE {
             self.period = Period(PERIOD_AMPLE_NEARBY);
@@ -248,7 +298,7 @@ impl Batching {
         self.load.is_steady.then(|| {
             let between = self.between_starts();
             let at = self.start_at.unwrap_or_else(|| self.next(between, Span::ZERO));
-            Rounds { until_next: at - self.now, between }
+            Rounds { until_next: at - self.now, between, are_across_regions: self.spans_regions() }
         })
     }
 
@@ -302,9 +352,35 @@ impl Batching {
     }
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
+    /// In long rounds, groups propose when that makes the other groups' credits wait least.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self.next(self.period.sixteenths(8), self.period_for_hops().linger());
+        let linger = self.period_for_hops().linger();
+        let at = match self.has_long_rounds() {
+            true => self.next(BETWEEN_PROPOSALS, self.arrivals.best_offset().unwrap_or(linger)),
+            false => self.next(self.period.sixteenths(8), linger),
+        };
         *self.propose_at.get_or_insert(at)
+    }
+
+    /// So many credits have come for a group's next entry.
+    #[inline]
+    pub fn note_credits(&mut self, rows: usize) {
+        if self.has_long_rounds() {
+            // Those that came while the lane slept until it was to propose were in time.
+            let late = self.propose_at.map_or(Span::ZERO, |at| self.now - at + IN_TIME);
+            self.arrivals.note(rows, self.time - late.max(Span::ZERO));
+        }
+    }
+
+    #[inline]
+    fn has_long_rounds(&self) -> bool {
+        self.load.is_steady && self.spans_regions() && self.period.0 >= PERIOD_AMPLE
+    }
+
+    /// A large cluster has rules of its own.
+    #[inline]
+    fn spans_regions(&self) -> bool {
+        self.is_across_regions && !self.is_large
     }
 
     /// The rest of its batch has come when the groups propose, and a decline that missed that entry
@@ -437,6 +513,17 @@ mod tests {
     }
 
     #[test]
+    fn across_regions_a_steady_load_takes_longer_rounds_before_more_threads_and_does_not_flap() {
+        let batching = &mut Batching { is_across_regions: true, ..Batching::default() };
+        let millis = [80, 90, 50, 160, 180, 120, 100, 45, 35].map(|node| {
+            turn(batching, 0, Load { node, is_steady: true, ..BUSY });
+            (batching.period.0.as_micros() / 1_000, batching.rounds().unwrap().are_long())
+        });
+        assert_eq!(millis.map(|it| it.0), [3, 6, 6, 6, 12, 12, 6, 6, 3]);
+        assert!(millis.iter().all(|&(period, are_long)| are_long == (period > 3)));
+    }
+
+    #[test]
     fn only_a_large_cluster_across_regions_keeps_long_rounds_under_a_light_load() {
         let millis = |is_across_regions, is_large| {
             let batching = &mut Batching { is_across_regions, is_large, ..Batching::default() };
@@ -526,6 +613,34 @@ mod tests {
         turn(batching, 40_000, Load::default());
         batching.decline_waits();
         assert!(batching.proposes() && !batching.declines() && batching.wait() == DECLINE_WAIT);
+    }
+
+    /// The lane that is slow to wake sees most credits only in the turn in which it proposes.
+    #[test]
+    fn in_long_rounds_groups_propose_once_and_just_after_most_credits_have_come() {
+        let load = Load { node: 90, is_steady: true, ..BUSY };
+        for (come_at, is_slow, best) in
+            [(900, false, 1_125), (4_000, false, 4_125), (0, true, 2_250)]
+        {
+            let batching = &mut Batching { is_across_regions: true, ..Batching::default() };
+            let mut offset = 0;
+            for round in (0..200).map(|it| 12_000 * it) {
+                turn(batching, round + come_at, load);
+                batching.note_credits(if is_slow { 0 } else { 50 });
+                batching.records_wait();
+                offset = come_at + batching.wait().as_micros();
+                turn(batching, round + offset + 400, load);
+                batching.note_credits(if is_slow { 50 } else { 0 });
+                assert!(batching.proposes());
+                batching.records_wait();
+                let next = round + offset + 400 + batching.wait().as_micros();
+                turn(batching, next, load);
+                assert!(
+                    batching.proposes() && (round < 1_200_000 || next == round + offset + 6_000)
+                );
+            }
+            assert_eq!(offset, best);
+        }
     }
 
     #[test]

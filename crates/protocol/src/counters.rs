@@ -261,6 +261,8 @@ counters! {
     reads_shared
     /// Reads that waited at a leader, as for an open Prepare.
     reads_blocked
+    /// Times that a blocked wallet of a slice was tried again.
+    reads_retried
     /// Wallets that left their slice at a leader, and were read singly.
     reads_unpacked
     /// Transfers that left their section at a front, and became calls of their own.

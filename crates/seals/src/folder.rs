@@ -17,7 +17,7 @@ use meridian_model::Identity;
 use meridian_time::Timestamp;
 
 use crate::encoding::read_text;
-use crate::outcome::key_of;
+use crate::outcome::{Edition, key_of};
 use crate::outcomes_file::{self, Reader};
 use crate::receipt::Period;
 use crate::seal::{Link, Seal};
@@ -213,8 +213,8 @@ impl Writer<'_> {
     }
 
     /// Returns the tree's size and root.
-    pub fn draft_outcomes(&self, sorter: Sorter) -> Result<(u64, Hash)> {
-        outcomes_file::write(sorter, &self.new_draft(0o600)?)
+    pub fn draft_outcomes(&self, sorter: Sorter, edition: Edition) -> Result<(u64, Hash)> {
+        outcomes_file::write(sorter, edition, &self.new_draft(0o600)?)
     }
 
     pub fn keep_outcomes(&self, number: u64) -> Result<()> {

@@ -2,18 +2,34 @@
 //!
 //! Receipts are made by writing it again, years later. So the text of an outcome that can exist today must never
 //! change, and it shares nothing with what the commands print. A new feature may add a field that others leave out.
+//! Any other change takes a new [`Edition`].
 
 use std::collections::BTreeMap;
 
 use meridian_model::feed::{self, Event};
 use meridian_model::{
-    Amendment, Currency, Identity, Kind, LineKind, Reason, Transfer, TransferId, Verdict, WalletId,
+    Amendment, AskedLeg, Currency, Identity, Kind, LineKind, Reason, Transfer, TransferId, Verdict,
+    WalletId,
 };
 use meridian_time::Timestamp;
 use serde::Serialize;
 
 use crate::Hash;
 use crate::encoding::Text;
+
+/// Which texts a seal's tree was made of. Its file of outcomes says so, and a verifier need not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Edition {
+    /// Of release 0.5.0.
+    First = 1,
+    /// It adds `hold_legs`.
+    Second = 2,
+}
+
+impl Edition {
+    pub const NEWEST: Self = Self::Second;
+    pub const NEWEST_FIRST: [Self; 2] = [Self::Second, Self::First];
+}
 
 /// What the leaves are sorted by: the hash of `OWNER:ID`, in decimal.
 pub fn key_of(Identity { owner, id }: Identity) -> Hash {
@@ -33,6 +49,9 @@ struct Outcome<'a> {
     ts: Text<i64>,
     kind: &'static str,
     legs: Vec<Leg>,
+    /// What a hold is for, in full. Its `legs` post nothing, and a replacement's hold only the difference.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    hold_legs: Vec<Leg>,
     #[serde(skip_serializing_if = "Option::is_none")]
     original: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -62,7 +81,7 @@ struct Leg {
 }
 
 /// Appends it. Only an outcome has one.
-pub fn write_text(event: &Event, out: &mut Vec<u8>) -> Option<()> {
+pub fn write_text(event: &Event, edition: Edition, out: &mut Vec<u8>) -> Option<()> {
     let feed::Kind::Decided { transfer, outcome, currency } = &event.kind else { return None };
     let (memo, kind, identity) = (&transfer.memo, transfer.kind(), transfer.identity);
     let nanos = |time: Timestamp| Text(time.as_nanos());
@@ -79,6 +98,7 @@ pub fn write_text(event: &Event, out: &mut Vec<u8>) -> Option<()> {
         ts: nanos(outcome.timestamp),
         kind: LineKind::of(transfer).name(),
         legs: legs(transfer, *currency),
+        hold_legs: kind.filter(|_| edition >= Edition::Second).map_or(vec![], hold_legs),
         original: transfer.original().map(|Identity { owner, id }| format!("{owner}:{id}")),
         expires: kind
             .and_then(Kind::expiry)
@@ -110,6 +130,17 @@ fn legs(transfer: &Transfer, owners_currency: Currency) -> Vec<Leg> {
         }
     };
     transfer.legs.iter().enumerate().map(leg).collect()
+}
+
+fn hold_legs(kind: &Kind) -> Vec<Leg> {
+    let (Kind::Hold { legs, .. } | Kind::Replace { legs, .. }) = kind else { return vec![] };
+    let leg = |it: &AskedLeg| Leg {
+        wallet: Text(it.wallet),
+        change: Text(it.change),
+        currency: it.currency.map(Text),
+        held: None,
+    };
+    legs.iter().map(leg).collect()
 }
 
 fn terms(kind: &Kind) -> Option<String> {

@@ -1,7 +1,7 @@
 //! The file from which a period's receipts are made.
 //!
 //! ```text
-//! "MRDNSEAL" 1   block*   (first key, root, end of the block)*
+//! "MRDNSEAL" edition   block*   (first key, root, end of the block)*
 //! ```
 //!
 //! A block has 1,024 events in the packed form of backups, sorted by key. It is a whole subtree, whose inner hashes
@@ -16,12 +16,12 @@ use anyhow::{Context, Result, ensure};
 use meridian_model::feed::{Event, unpack};
 use rayon::prelude::*;
 
-use crate::outcome::{key_of, write_text};
+use crate::outcome::{Edition, key_of, write_text};
 use crate::receipt::Leaf;
 use crate::sort::Sorter;
 use crate::{Hash, tree};
 
-const MAGIC: &[u8] = b"MRDNSEAL\x01";
+const HEADER_BYTES: usize = 9;
 /// A power of two.
 const BLOCK: u64 = if cfg!(test) { 4 } else { 1_024 };
 const INDEX_ROW_BYTES: usize = 72;
@@ -29,6 +29,10 @@ const INDEX_ROW_BYTES: usize = 72;
 const BATCH_BYTES: usize = if cfg!(test) { 1 << 10 } else { 8 << 20 };
 /// No block of the largest outcomes comes near it.
 const BLOCK_BYTES_MAX: u64 = 256 << 20;
+
+fn header(edition: Edition) -> Vec<u8> {
+    [&b"MRDNSEAL"[..], &[edition as u8]].concat()
+}
 
 struct Block {
     events: Vec<Event>,
@@ -38,11 +42,11 @@ struct Block {
 }
 
 impl Block {
-    fn new(packed: &[u8]) -> Option<Self> {
+    fn new(packed: &[u8], edition: Edition) -> Option<Self> {
         let (events, mut text) = (unpack(packed)?, Vec::new());
         let content = |event: &Event| {
             text.clear();
-            write_text(event, &mut text)?;
+            write_text(event, edition, &mut text)?;
             Some((key_of(event.position.identity), Hash::of(&text)))
         };
         let contents: Vec<_> = events.iter().map(content).collect::<Option<_>>()?;
@@ -60,11 +64,16 @@ struct Index {
 
 impl Index {
     fn end(&self) -> u64 {
-        self.ends.last().copied().unwrap_or(MAGIC.len() as u64)
+        self.ends.last().copied().unwrap_or(HEADER_BYTES as u64)
     }
 
-    fn write_blocks(&mut self, blocks: &mut Vec<Vec<u8>>, out: &mut impl Write) -> Result<()> {
-        let root = |packed: &Vec<u8>| Some(tree::root(&Block::new(packed)?.leaves));
+    fn write_blocks(
+        &mut self,
+        blocks: &mut Vec<Vec<u8>>,
+        edition: Edition,
+        out: &mut impl Write,
+    ) -> Result<()> {
+        let root = |packed: &Vec<u8>| Some(tree::root(&Block::new(packed, edition)?.leaves));
         let roots: Option<Vec<_>> = blocks.par_iter().map(root).collect();
         self.roots.extend(roots.context("a temporary file was damaged")?);
         for packed in blocks.drain(..) {
@@ -76,10 +85,10 @@ impl Index {
 }
 
 /// Returns the tree's size and root.
-pub fn write(sorter: Sorter, file: &File) -> Result<(u64, Hash)> {
+pub fn write(sorter: Sorter, edition: Edition, file: &File) -> Result<(u64, Hash)> {
     let (mut out, mut index) = (BufWriter::new(file), Index::default());
     let (mut size, mut last, mut batch) = (0, None, Vec::<Vec<u8>>::new());
-    out.write_all(MAGIC)?;
+    out.write_all(&header(edition))?;
     sorter.merge(|key, packed| {
         ensure!(
             last.replace(key) < Some(key),
@@ -87,7 +96,7 @@ pub fn write(sorter: Sorter, file: &File) -> Result<(u64, Hash)> {
         );
         if size % BLOCK == 0 {
             if batch.iter().map(Vec::len).sum::<usize>() >= BATCH_BYTES {
-                index.write_blocks(&mut batch, &mut out)?;
+                index.write_blocks(&mut batch, edition, &mut out)?;
             }
             index.first_keys.push(key);
             batch.push(Vec::new());
@@ -96,7 +105,7 @@ pub fn write(sorter: Sorter, file: &File) -> Result<(u64, Hash)> {
         batch.last_mut().expect("one was begun").extend_from_slice(packed);
         Ok(())
     })?;
-    index.write_blocks(&mut batch, &mut out)?;
+    index.write_blocks(&mut batch, edition, &mut out)?;
     for ((key, root), end) in index.first_keys.iter().zip(&index.roots).zip(&index.ends) {
         out.write_all(&[&key.0[..], &root.0, &end.to_le_bytes()].concat())?;
     }
@@ -106,17 +115,19 @@ pub fn write(sorter: Sorter, file: &File) -> Result<(u64, Hash)> {
 
 pub struct Reader {
     file: File,
+    edition: Edition,
     size: u64,
     index: Index,
 }
 
 impl Reader {
     pub fn new(file: File, size: u64) -> Result<Self> {
-        let (length, mut magic) = (file.metadata()?.len(), [0; MAGIC.len()]);
+        let (length, mut magic) = (file.metadata()?.len(), [0; HEADER_BYTES]);
         let rows = size.div_ceil(BLOCK).saturating_mul(INDEX_ROW_BYTES as u64);
         let start = length.checked_sub(rows).context("it is cut short")?;
         file.read_exact_at(&mut magic, 0)?;
-        ensure!(magic == MAGIC, "it is no file of outcomes, or is from a later release");
+        let edition = Edition::NEWEST_FIRST.into_iter().find(|&it| header(it) == magic);
+        let edition = edition.context("it is no file of outcomes, or is from a later release")?;
         let (mut rows, mut index) = (vec![0; rows as usize], Index::default());
         file.read_exact_at(&mut rows, start)?;
         for row in rows.as_chunks::<INDEX_ROW_BYTES>().0 {
@@ -125,7 +136,7 @@ impl Reader {
             index.ends.push(u64::from_le_bytes(row[64..].try_into()?));
         }
         ensure!(index.end() == start, "it has another length than it was written with");
-        Ok(Self { file, size, index })
+        Ok(Self { file, edition, size, index })
     }
 
     /// The leaf with this key and its outcome's text, or else the leaves on either side of it.
@@ -139,7 +150,7 @@ impl Reader {
         match block.contents.binary_search_by_key(&key, |it| it.0) {
             Ok(place) => {
                 let mut text = Vec::new();
-                write_text(&block.events[place], &mut text);
+                write_text(&block.events[place], self.edition, &mut text);
                 Ok((vec![self.leaf(first + place as u64)?], Some(String::from_utf8(text)?)))
             }
             Err(place) => {
@@ -160,10 +171,10 @@ impl Reader {
     }
 
     fn block(&self, number: usize) -> Result<Block> {
-        let start = number.checked_sub(1).map_or(MAGIC.len() as u64, |last| self.index.ends[last]);
+        let start = number.checked_sub(1).map_or(HEADER_BYTES as u64, |last| self.index.ends[last]);
         let length = self.index.ends[number].checked_sub(start).filter(|&it| it <= BLOCK_BYTES_MAX);
         let mut packed = vec![0; length.context("its index is damaged")? as usize];
         self.file.read_exact_at(&mut packed, start)?;
-        Block::new(&packed).context("a block is damaged")
+        Block::new(&packed, self.edition).context("a block is damaged")
     }
 }

@@ -12,13 +12,15 @@ use meridian_model::feed::{Event, History};
 use meridian_time::{Span, Timestamp};
 
 use crate::folder::Writer;
+use crate::outcome::Edition;
 use crate::seal::{Link, Seal};
 use crate::{Folder, Hash, SigningKey, Statement};
 
 #[expect(async_fn_in_trait, reason = "no caller sends its futures to another thread")]
 pub trait Ledger {
     fn cluster_id(&self) -> &str;
-    fn is_restored(&self) -> bool;
+    /// False only if it is known to have begun empty.
+    fn may_be_restored(&self) -> bool;
     /// After a restore, the most by which the former cluster's time can be above this one's.
     fn former_lead(&self) -> Span;
     /// Above every outcome that any caller has been told.
@@ -100,7 +102,7 @@ pub async fn seal(
         return Ok(Sealed { statement, hash, is_new: false, rechecked });
     }
 
-    let (size, root) = draft(ledger, &writer, after, until).await?;
+    let (size, root) = draft(ledger, &writer, (after, until), Edition::NEWEST).await?;
     if ledger.history(until).await? != history {
         bail!(
             "the ledger lost history while it was being read, so nothing was sealed. Run this again"
@@ -108,7 +110,7 @@ pub async fn seal(
     }
     let has_new_loss = match last {
         Some(last) => changed_after.is_some() || !changed.is_empty() || last.losses != history.0,
-        None => ledger.is_restored() || history != History::default(),
+        None => ledger.may_be_restored() || history != History::default(),
     };
     let mut doubt_until = last.map_or(Timestamp::ZERO, |it| it.doubt_until);
     if has_new_loss {
@@ -149,7 +151,7 @@ async fn recheck(
     for seal in seals()
         .filter(|it| after.is_some_and(|after| it.until > after) && !declared.contains(&&it.number))
     {
-        if draft(ledger, writer, seal.after, seal.until).await? == (seal.size, seal.root) {
+        if redraft(ledger, writer, seal).await? {
             writer.keep_outcomes(seal.number)?;
             matching += 1;
         } else {
@@ -159,14 +161,25 @@ async fn recheck(
     Ok((matching, changed))
 }
 
+/// Returns whether the ledger still gives the seal's tree. The seal does not say which edition that was made in.
+async fn redraft(ledger: &impl Ledger, writer: &Writer<'_>, seal: &Statement) -> Result<bool> {
+    for edition in Edition::NEWEST_FIRST {
+        let (size, root) = draft(ledger, writer, (seal.after, seal.until), edition).await?;
+        if size != seal.size || root == seal.root {
+            return Ok(size == seal.size);
+        }
+    }
+    Ok(false)
+}
+
 async fn draft(
     ledger: &impl Ledger,
     writer: &Writer<'_>,
-    after: Timestamp,
-    until: Timestamp,
+    (after, until): (Timestamp, Timestamp),
+    edition: Edition,
 ) -> Result<(u64, Hash)> {
     const CANNOT_WRITE: &str = "cannot write to the folder of seals";
     let mut sorter = writer.sorter();
     ledger.read(after, until, |events| sorter.add(events).context(CANNOT_WRITE)).await?;
-    writer.draft_outcomes(sorter).context(CANNOT_WRITE)
+    writer.draft_outcomes(sorter, edition).context(CANNOT_WRITE)
 }

@@ -12,7 +12,7 @@ use meridian_model::{
 use meridian_time::{Span, Timestamp};
 use tempfile::TempDir;
 
-use crate::outcome::{key_of, write_text};
+use crate::outcome::{Edition, key_of, write_text};
 use crate::seal::Seal;
 use crate::{Folder, Ledger, Proved, Receipt, Request, Sealed, SigningKey, Verifier, seal};
 
@@ -62,7 +62,7 @@ impl Ledger for Memory {
         self.id
     }
 
-    fn is_restored(&self) -> bool {
+    fn may_be_restored(&self) -> bool {
         self.is_restored
     }
 
@@ -455,9 +455,39 @@ fn the_text_of_an_outcome_never_changes() {
         ),
     ];
     for (event, due) in [payment(7), event(hold, Outcome::confirmed(at(10)))].iter().zip(due) {
-        let mut text = Vec::new();
-        write_text(event, &mut text).unwrap();
-        assert_eq!(String::from_utf8(text).unwrap(), due);
+        let asked = r#""hold_legs":[{"wallet":"1","change":"-9"},{"wallet":"18446744073709551615","change":"9"}]"#;
+        let second = due.replace(r#""original""#, &format!(r#"{asked},"original""#));
+        for (edition, due) in [(Edition::First, due), (Edition::Second, &second)] {
+            let mut text = Vec::new();
+            write_text(event, edition, &mut text).unwrap();
+            assert_eq!(String::from_utf8(text).unwrap(), due);
+        }
     }
     assert_eq!(key_of(identity(7)), crate::Hash::of(b"1:7"));
+}
+
+#[tokio::test]
+async fn a_hold_that_was_sealed_in_the_first_edition_keeps_its_receipt_through_a_recheck() {
+    let mut world = World::sealed(0, &[]).await;
+    let legs =
+        [(1, -9), (2, 9)].map(|(wallet, change)| AskedLeg { wallet, change, currency: None });
+    let kind = Kind::Hold { legs: legs.into(), expiry: Expiry::At(at(60)) };
+    let hold = Transfer::of_kind(1, None, kind, None, "".into()).unwrap();
+    world.ledger.events.push(event(hold, Outcome::declined(at(5), 1, Reason::Funds)));
+    let newest = world.seal(until(10)).await.unwrap().statement;
+    let text = |world: &World| world.receipt(1, 0, None).unwrap().outcome.unwrap();
+    assert!(text(&world).contains("hold_legs"));
+
+    let folder = world.folder();
+    let writer = folder.lock().unwrap();
+    let mut sorter = writer.sorter();
+    sorter.add(world.ledger.events.clone()).unwrap();
+    let (_, root) = writer.draft_outcomes(sorter, Edition::First).unwrap();
+    writer.keep_outcomes(1).unwrap();
+    writer.write_seal(1, &Seal::new(&crate::Statement { root, ..newest }, &key(1))).unwrap();
+    drop(writer);
+    let first = text(&world);
+    assert!(!first.contains("hold_legs"));
+    assert_eq!(world.seal(Request { rechecks: true, ..until(20) }).await.unwrap().rechecked, 1);
+    assert_eq!(text(&world), first);
 }

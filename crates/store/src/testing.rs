@@ -10,7 +10,7 @@ mod parts;
 mod reads;
 mod screens;
 mod upkeep;
-mod watched;
+pub(crate) mod watched;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -309,8 +309,18 @@ pub(crate) fn ask_each<'a, T>(
     question: impl Fn(u64, Option<&Key>) -> Vec<u8>,
     answer: impl Fn(&[u8], Option<&Key>) -> Option<(u64, T)>,
 ) -> Result<BTreeMap<&'a str, T>> {
+    ask_each_as(cluster, None, servers, question, answer)
+}
+
+pub(crate) fn ask_each_as<'a, T>(
+    cluster: &ClusterFile,
+    asker: Option<&str>,
+    servers: impl Iterator<Item = (&'a str, &'a Address)>,
+    question: impl Fn(u64, Option<&Key>) -> Vec<u8>,
+    answer: impl Fn(&[u8], Option<&Key>) -> Option<(u64, T)>,
+) -> Result<BTreeMap<&'a str, T>> {
     let (names, addresses): (Vec<_>, Vec<_>) = servers.map(|it| (it.0, it.1.clone())).unzip();
-    let keys = Keys::of(cluster, None)?;
+    let keys = Keys::of(cluster, asker)?;
     let keys: Vec<_> = names.iter().map(|it| keys.towards(it)).collect::<Result<_, _>>()?;
     let answers = inquiry::ask(
         &addresses,

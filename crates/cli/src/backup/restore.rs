@@ -96,6 +96,7 @@ pub fn run(args: Args) -> Result<()> {
         point = PointArgs { at, series: Some(series) };
         let (id, node) = file.node(name)?;
         ensure!(node.joined == 0, "{name} joined the cluster after it was founded: just start it");
+        crate::operate::second_opinion::check_never_served(&file, name)?;
         cluster = Some((file, id));
     }
     let (repository, catalog) = block_on(args.from.open())?;

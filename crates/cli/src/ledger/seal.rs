@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use meridian_client::{Client, Error, Role};
 use meridian_cluster::ClusterFile;
 use meridian_model::feed::{self, Event, Query};
-use meridian_model::{Invalid, ReadAt};
+use meridian_model::{Format, Invalid, ReadAt};
 use meridian_seals::{Folder, Hash, Ledger, Request, Sealed, SigningKey};
 use meridian_time::{Span, Timestamp};
 use serde::Serialize;
@@ -14,6 +14,9 @@ use serde::Serialize;
 use super::finance::{History, Period};
 use super::times::{self, Moment, date, read_at};
 use super::{Session, progress};
+
+/// Earlier releases wrote no `[restored]` into the file of a cluster that they restored on one host.
+const LOCAL_RESTORES_RECORDED: Format = 28;
 
 #[derive(clap::Args)]
 #[command(after_help = times::HELP)]
@@ -138,8 +141,11 @@ impl Ledger for Cluster<'_> {
         &self.file.id
     }
 
-    fn is_restored(&self) -> bool {
-        self.file.restored.is_some()
+    fn may_be_restored(&self) -> bool {
+        let founded = self.file.formats.first().filter(|it| it.epoch == 0);
+        let is_recorded =
+            !self.file.is_local() || founded.is_some_and(|it| it.format >= LOCAL_RESTORES_RECORDED);
+        self.file.restored.is_some() || !is_recorded
     }
 
     fn former_lead(&self) -> Span {

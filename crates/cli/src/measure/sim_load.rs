@@ -97,6 +97,27 @@ fn span_of(seconds: f64) -> Span {
     Span::from_nanos((seconds * 1e9) as i64)
 }
 
+/// What lanes send each other for each transfer that is offered, its reads included.
+fn traffic(report: &Report) -> String {
+    let counters = &report.servers.counters_per_s;
+    let each = |prefix: &str| {
+        let counted = counters.iter().filter(|it| it.0.starts_with(prefix));
+        counted.fold(0.0, |sum, it| sum + it.1) / report.offered_per_s.max(1.0)
+    };
+    let mut text = format!(
+        "for each transfer: {:.3} frames, {:.3} of them between nodes, and {:.3} messages\n",
+        each("frames_sent"),
+        each("frames_between_nodes"),
+        each("sent_")
+    );
+    for name in counters.keys() {
+        if let Some(kind) = name.strip_prefix("sent_") {
+            text += &format!("  {:.3} {}\n", each(name), kind.replace('_', " "));
+        }
+    }
+    text
+}
+
 fn sick(text: &str) -> anyhow::Result<(u16, Span, Fault)> {
     let [node, at, length, sickness] = text.split(',').collect::<Vec<_>>()[..] else {
         bail!("it has four parts");
@@ -190,6 +211,7 @@ impl Args {
             ..Config::new(load)
         };
         let mut run = LoadRun::new(self.shape(&size)?, config, seed);
+        run.is_measured = true;
         run.slow_client = self.slow_client.into();
         run.hiccups = self.hiccup.clone();
         match self.cut[..] {
@@ -202,7 +224,7 @@ impl Args {
         }
         run.faults.extend(self.sick.into_iter().map(|(_, at, fault)| (at, fault)));
         let report = run.run().map_err(|violation| anyhow!("{violation}"))?;
-        output.print(&report, Report::to_string)?;
+        output.print(&report, |it| format!("{}\n{}", it.to_string().trim_end(), traffic(it)))?;
         ensure!(report.violations == 0, "a promise was broken");
         Ok(())
     }

@@ -127,6 +127,7 @@ pub fn join(args: JoinArgs) -> Result<()> {
     let (name, cluster) = HostFile::open(&host.install(&args.dir)?, &args.dir)?;
     let kind = if cluster.node(&name).is_ok() { "node" } else { "master" };
     if args.create && kind == "node" {
+        super::second_opinion::check_never_served(&cluster, &name)?;
         meridian_node::create(&cluster, &name)?;
     }
     let folder = args.dir.display();

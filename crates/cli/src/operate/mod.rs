@@ -20,6 +20,7 @@ mod regions;
 pub mod release;
 pub mod resize;
 pub mod resume;
+pub mod second_opinion;
 pub mod set;
 mod shape;
 pub mod status;

@@ -10,7 +10,7 @@ pub struct ShapeArgs {
     #[arg(long)]
     shards: Option<u32>,
     /// Raft groups, each of which holds some shards. A multiple of the regions, or as many as the shards.
-    /// [default: for each node, 3 to 6 with `up`, by its lanes, and 12 with `init`]
+    /// [default: for each node, 2 to 6 with `up`, by its nodes and lanes, and 12 with `init`]
     #[arg(long)]
     groups: Option<u32>,
     /// Copies of each group: 1, or 3 to 7. With 4 or 6, a power cut that kills a machine needs no operator.

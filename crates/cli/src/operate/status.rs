@@ -446,7 +446,10 @@ fn render(report: &Report) -> String {
         }
     };
     let disks = report.nodes.iter().filter_map(|it| Some((&it.name, it.disk_trouble.as_ref()?)));
-    let settled =
+    let mut settled =
         disks.fold(settled, |text, (name, trouble)| format!("{text} But {name} {trouble}."));
+    if report.nodes.iter().any(|it| !it.detours.is_empty()) {
+        settled += " But a link is cut.";
+    }
     text + report.shut_out.as_ref().or(report.trouble.as_ref()).unwrap_or(&settled)
 }

@@ -28,6 +28,7 @@ pub fn run(args: &Args, lost: &[String]) -> Result<()> {
     // Only the newest file names every node that may hold a copy, and a parted one may name others.
     let mut canvass = Canvass::of(&args.cluster.load()?)?;
     canvass.check_none_parted()?;
+    super::second_opinion::check_is_newest(&canvass.newest)?;
     let lost = lost.iter().map(|name| Ok(canvass.newest.node(name)?.0));
     let lost = Vec::from_iter(lost.collect::<Result<BTreeSet<_>>>()?);
     let request = Request { lost, groups: Vec::from_iter(crate::numbers::all(&args.groups)) };

@@ -29,6 +29,7 @@ fn every_pair_of_wallets_can_pay_while_a_link_is_cut_and_status_names_it() {
         let said = String::from_utf8(cluster.run("status").0.stdout).unwrap();
         said.contains("The link from node0 to node1 is cut. Its traffic goes through node2.")
             && said.contains("The link from node1 to node0 is cut.")
+            && said.trim_end().ends_with("But a link is cut.")
     });
     cluster.fleet.wait_for(Goal::Settled).unwrap();
 

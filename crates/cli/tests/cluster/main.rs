@@ -60,6 +60,7 @@ mod node_masters;
 mod observe;
 mod old_files;
 mod old_keys;
+mod operator_slips;
 mod operators;
 mod payments;
 mod put_back_files;

@@ -89,6 +89,40 @@ fn a_chain_goes_on_after_a_restore_to_another_layout_and_says_what_that_lost() {
         .fails(1, "may lack outcomes");
 }
 
+/// Releases before 0.5.0 wrote no `[restored]` for a cluster on one host.
+#[test]
+fn no_absence_is_proved_for_the_past_of_a_cluster_that_an_old_release_may_have_restored() {
+    let (old, office) = (Cluster::start(), Office::new());
+    old.open(2, 100);
+    let backup = office.path("backup");
+    old.run(&format!("backup --to {backup}")).succeeds();
+    let lost = old.pay(5, &[(1, -1), (2, 1)]).timestamp;
+    drop(old);
+    let new = restore(backup.as_ref(), "");
+    let mut file = new.fleet.cluster().clone();
+    (file.restored, file.formats[0].format, file.formats[0].release) = (None, 27, "0.4.0".into());
+    file.path.set_file_name("of-0.4.0.toml");
+    file.save().unwrap();
+    let (seals, key, file) = (office.path("seals"), office.path("key"), file.path.display());
+    meridian(&format!("seal --seals {seals} --key-file {key} --cluster {file}")).succeeds();
+    office.receipt(&format!("--owner 1 --id 5 --valid-until {lost}")).fails(1, "may lack outcomes");
+}
+
+#[test]
+fn the_receipt_of_a_hold_has_what_each_wallet_is_to_pay_or_get() {
+    let (cluster, office) = (Cluster::start(), Office::new());
+    cluster.open(3, 100);
+    cluster.run("hold --id 1 --expires 1h 1:-60 2:50 3:10").succeeds();
+    cluster.run("hold --id 2 --expires 1h --replaces 1:1 1:-70 2:70").succeeds();
+    office.seal(&cluster, "").succeeds();
+    let read = format!("verify --public-key {} {}", office.path("public"), office.path("receipt"));
+    for (id, due) in [(1, "for 1:-60 2:50 3:10"), (2, "for 1:-70 2:70")] {
+        office.proved(&format!("--owner 1 --id {id}"));
+        let said = meridian(&read).succeeds();
+        assert!(said.contains(due), "{said}");
+    }
+}
+
 #[test]
 fn a_payment_that_a_write_off_has_lost_is_never_proved_absent() {
     let (mut cluster, [one, two, survivor], bob) = start_with_groups_apart();

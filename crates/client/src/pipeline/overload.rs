@@ -6,7 +6,8 @@
 //! There it waits, because a burst or a hiccup passes and a late answer is better than a refusal.
 //! A load above capacity does not pass, and would only make every item wait. The two differ in that
 //! the backlog of the first stops growing. A hiccup is given longer to show that, and is known by
-//! the cluster answering less than it lately did.
+//! the cluster answering less than it lately did, or by a group having a new leader. A backlog that is small
+//! beside what the cluster does is never given up.
 
 use meridian_model::GroupId;
 use meridian_time::{Monotonic, Span};
@@ -17,6 +18,8 @@ const CALM: Span = Span::from_secs(1);
 const GROWTH_SHARE: i64 = 4;
 /// That is cut short once nodes have called their overload lasting for this long, at their full speed.
 const SURGE_MAX: Span = Span::from_secs(1);
+/// A backlog is small if the cluster answers in a second so many times the items that are past their first try.
+const SMALL_SHARE: i64 = 8;
 /// A window grows by one for so many answers, so about one try in as many is refused by its node.
 const ANSWERS_PER_PLACE: usize = 16;
 
@@ -58,6 +61,8 @@ pub struct Refusals {
     recent: Answers,
     /// The most answers in a second, less a sixteenth for each second since.
     best_per_s: i64,
+    /// Until then nothing is given up, since a group has a new leader.
+    excused_until: Monotonic,
     /// By group.
     windows: Vec<Window>,
 }
@@ -69,6 +74,7 @@ impl Refusals {
             run: None,
             recent: Answers::default(),
             best_per_s: 0,
+            excused_until: Monotonic::ZERO,
             windows: vec![Window { out: 0, size: usize::MAX }; groups as usize],
         }
     }
@@ -115,6 +121,12 @@ impl Refusals {
         self.run.iter_mut().flat_map(|run| &mut run.surge).for_each(|surge| surge.count += 1);
     }
 
+    /// A new leader begins with a backlog and cold caches. What the cluster did before says nothing of what it can do.
+    pub fn note_new_leader(&mut self, now: Monotonic) {
+        self.excused_until = now + self.growth_max;
+        self.run.iter_mut().for_each(|run| (run.is_lasting, run.height) = (false, 0));
+    }
+
     /// A node was too busy for an item. Returns whether such refusals have just become final.
     pub fn note(&mut self, now: Monotonic, backlog: usize, is_called_lasting: bool) -> bool {
         let new = Run { last: now, height: 0, growing_since: now, surge: None, is_lasting: false };
@@ -127,8 +139,11 @@ impl Refusals {
         if backlog > run.height + run.height / 16 {
             run.height = backlog;
             let rate = run.surge.as_ref().and_then(|surge| surge.per_second(now));
-            run.is_lasting |= now - run.growing_since >= self.growth_max
+            let has_lasted = now - run.growing_since >= self.growth_max
                 || rate.is_some_and(|rate| rate >= self.best_per_s * 7 / 8);
+            let held_up = backlog.saturating_sub(self.windows.iter().map(|it| it.out).sum());
+            let is_small = held_up as i64 * SMALL_SHARE < self.best_per_s;
+            run.is_lasting |= has_lasted && !is_small && now >= self.excused_until;
         }
         run.last = now;
         run.is_lasting && !was_lasting

@@ -118,7 +118,8 @@ impl<'a> Placer<'a> {
             regions: BTreeSet::from_iter(cluster.nodes.iter().map(|it| it.region)).len() as u32,
             nodes: nodes.collect(),
             placement: vec![GroupPlacement::default(); cluster.groups as usize],
-            stripe: cluster.nodes.iter().filter(|node| node.joined == 0).count() as u32,
+            stripe: cluster.founders().count() as u32,
+            lane_step: cluster.lane_step(),
         };
         Self {
             cluster,

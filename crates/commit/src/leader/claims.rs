@@ -91,31 +91,34 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Acts on a commit at once. Its record goes ahead of whatever is claimed because of it.
-    pub(super) fn post(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
+    /// `is_ours` if this tenure began the attempt.
+    pub(super) fn post(&mut self, prepare: PrepareNumber, timestamp: Timestamp, is_ours: bool) {
         self.ledger.post(prepare, timestamp);
-        self.log_posted(prepare, timestamp);
+        self.log_posted(prepare, timestamp, is_ours);
     }
 
     #[inline]
-    pub(super) fn log_posted(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
+    pub(super) fn log_posted(
+        &mut self,
+        prepare: PrepareNumber,
+        timestamp: Timestamp,
+        is_ours: bool,
+    ) {
         if let Some(prepared) = self.ledger.state.prepared.get(prepare) {
-            self.leadership.reads.overshoots.add(prepared.stamp, timestamp);
+            self.leadership.reads.overshoots.add(prepared.stamp, timestamp, is_ours);
         }
         self.leadership.log_commit(prepare, timestamp);
     }
 
     /// Does [`Self::post`] and [`Self::release`] for rows of the section with this first stamp.
     /// Returns false if the ledger has a flaw, and then nobody may be told.
-    pub(super) fn post_rows(&mut self, stamp: Timestamp, bunch: &mut Bunch) -> bool {
+    pub(super) fn post_rows(&mut self, stamp: Timestamp, bunch: &mut Bunch, is_ours: bool) -> bool {
         let Leadership { escrow, reads, batch, .. } = &mut *self.leadership;
         self.ledger.post_all(&bunch.commits);
         batch.commits(&bunch.commits);
-        if reads.blocked.len() > 0 {
-            bunch.claims.iter().for_each(|it| reads.blocked.mark_wallet_dirty(it.0.slot));
-        }
+        reads.claims_ended(bunch.claims.iter().map(|it| it.0.slot));
         escrow.release_all(&mut bunch.claims);
-        reads.overshoots.add(stamp, bunch.overshoot);
-        reads.are_dirty = true;
+        reads.overshoots.add(stamp, bunch.overshoot, is_ours);
         self.leadership.close_at(bunch.highest);
         self.note_flips_in_escrow();
         self.ledger.flaw().is_none()
@@ -157,7 +160,7 @@ impl<B: Book> Leader<'_, B> {
         let Leadership { escrow, reads, .. } = &mut *self.leadership;
         prepared.body.for_each_posting(|posting| {
             escrow.release(&[posting], prepared.stamp, place, committed);
-            reads.blocked.mark_wallet_dirty(posting.slot);
+            reads.claims_ended(std::iter::once(posting.slot));
         });
         reads.are_dirty = true;
     }

@@ -321,7 +321,7 @@ impl<B: Book> Leader<'_, B> {
                 *self.ledger.prepared(prepare);
             if let Some(timestamp) = committed {
                 self.lane.turn.counters.commits_relogged += 1;
-                self.log_posted(prepare, timestamp);
+                self.log_posted(prepare, timestamp, false);
                 continue;
             }
             let claimant = Claimant {

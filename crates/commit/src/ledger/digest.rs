@@ -22,6 +22,7 @@ use super::{Flaw, Ledger, OpenPrepare, Posting, State};
 /// So many wallets are read in one step, in about 0.15 ms. With fewer there would be so many sums
 /// that a posting would miss the cache for its own.
 const SEGMENT_WALLETS: Slot = 32_768;
+const INDEX_CHANGED: Flaw = "its holds or terms have changed in memory";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Digests {
@@ -123,6 +124,11 @@ impl Digests {
     }
 
     pub(super) fn check_segment(&self, book: &impl Book, segment: usize) -> Result<(), Flaw> {
+        self.check_wallets(book, segment)?;
+        require(book.is_index_intact(self.slots(segment)), INDEX_CHANGED)
+    }
+
+    fn check_wallets(&self, book: &impl Book, segment: usize) -> Result<(), Flaw> {
         if book.wallets() != self.wallets {
             return Err("its book has other wallets than its log opened");
         }
@@ -135,13 +141,8 @@ impl Digests {
                 wallets.iter().zip(&mut slots).map(|(&it, slot)| wallet_digest(slot, it, terms));
             stored = digests.fold(stored, u128::wrapping_add);
         }
-        if stored != self.segments.get(segment).copied().unwrap_or(0) {
-            return Err("a wallet in its book is not what its log makes it");
-        }
-        require(
-            book.is_index_intact(self.slots(segment)),
-            "its holds or terms have changed in memory",
-        )
+        let expected = self.segments.get(segment).copied().unwrap_or(0);
+        require(stored == expected, "a wallet in its book is not what its log makes it")
     }
 }
 
@@ -166,8 +167,16 @@ impl State {
 }
 
 impl<B: Book> Ledger<B> {
-    pub fn check_segment(&mut self, segment: usize) {
-        self.note(self.state.digests.check_segment(&self.book, segment));
+    /// Returns false if its wallets have so many holds that it must be called again.
+    pub fn check_segment(&mut self, segment: usize) -> bool {
+        let digests = &self.state.digests;
+        let Some(is_intact) = self.book.check_index_step(digests.slots(segment)) else {
+            return false;
+        };
+        self.note(
+            digests.check_wallets(&self.book, segment).and(require(is_intact, INDEX_CHANGED)),
+        );
+        true
     }
 
     /// The same on every replica that has applied the same entries. So it leaves out what has been

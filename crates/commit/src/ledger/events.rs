@@ -39,18 +39,20 @@ impl<B: Book> Ledger<B> {
         };
         let mut openings =
             self.openings(after.timestamp, until.timestamp).filter_map(place).peekable();
-        for step in 0..2 {
-            for (position, _) in &decisions {
-                self.book.prefetch_wallet(position.identity.owner, step);
-            }
-        }
+        // Their cache misses overlap, those of their terms too.
+        let owners = Vec::from_iter(decisions.iter().map(|it| it.0.identity.owner));
+        self.book.find_all(&owners, &mut Vec::with_capacity(owners.len()));
         let (mut events, mut rows) = (Vec::with_capacity(decisions.len()), 0);
         let mut decisions = decisions.into_iter().peekable();
         while rows < limit {
             let is_next = |it: &Event| decisions.peek().is_none_or(|next| it.position <= next.0);
             let event = if let Some(opening) = openings.next_if(is_next) {
                 self.with_names(opening)?
-            } else if let Some((position, Decision { transfer, outcome, .. })) = decisions.next() {
+            } else if let Some((position, decision)) = decisions.next() {
+                if self.is_overruled(&decision)? {
+                    continue;
+                }
+                let Decision { transfer, outcome, .. } = decision;
                 let owner = self.book.find(position.identity.owner).ok_or(Unreadable)?;
                 let currency = self.book.account(owner).terms.currency;
                 Event::new(position, Kind::Decided { transfer, outcome, currency })

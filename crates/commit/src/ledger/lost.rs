@@ -1,8 +1,8 @@
 //! Lists what the group remembers of lost operations. Write-offs can take every posting of one, and then a
 //! backup has no other way to find it.
 
-use meridian_model::{Identity, LostRecord, Page, Position, Rows, Scan};
-use meridian_protocol::ports::Book;
+use meridian_model::{Identity, LostRecord, Page, Position, Rows, Scan, Verdict};
+use meridian_protocol::ports::{Book, Decision, Unreadable};
 use meridian_time::Timestamp;
 
 use super::Ledger;
@@ -32,6 +32,26 @@ impl<B: Book> Ledger<B> {
         let rows = Vec::from_iter(all.take(limit));
         let next = (rows.len() == limit).then(|| Scan::Lost { after: rows.last().copied() });
         Page { rows: Rows::Lost(rows), next }
+    }
+
+    /// Whether it is the decline of a deposed leader that survived a write-off, and whose successor paid the transfer.
+    /// That cannot be told until each group with a leg has listed what it has posted for us.
+    #[inline]
+    pub(super) fn is_overruled(&self, decision: &Decision) -> Result<bool, Unreadable> {
+        let (agreement, Decision { transfer, outcome, attempt, .. }) =
+            (&self.state.agreement, decision);
+        if outcome.verdict == Verdict::Confirmed
+            || agreement.losses.iter().all(|it| it.term <= attempt.term)
+        {
+            return Ok(false);
+        }
+        let is_awaited = |group| {
+            agreement.awaited.contains_key(&group)
+                || agreement.repairs.unrelisted.contains_key(&group)
+        };
+        let is_paid = agreement.half_applied.contains_key(&transfer.identity);
+        let mut groups = transfer.legs.iter().map(|leg| self.sharding.group_of(leg.wallet));
+        if is_paid || !groups.any(is_awaited) { Ok(is_paid) } else { Err(Unreadable) }
     }
 
     /// The timestamp by which other groups know a transfer that was posted late here.

@@ -7,8 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Action, Draw, GroupId, Identity, Position, Transfer, WalletId};
-use meridian_protocol::ports::{Book, Slot, TallyKey, TallyRange};
+use meridian_model::{
+    Action, Draw, GroupId, Identity, Position, Topology, Transfer, Verdict, WalletId,
+};
+use meridian_protocol::ports::{Book, Decision, Slot, TallyKey, TallyRange};
 use meridian_time::Timestamp;
 
 use super::agreement::Agreement;
@@ -93,6 +95,25 @@ pub(super) fn old_draws(transfer: &Transfer) -> impl Iterator<Item = Draw> {
 }
 
 impl<B: Book> Ledger<B> {
+    /// False if this group has no transfer that [`Self::may_lack_old_legs`].
+    pub fn may_have_unmarked_transfers(&self, topology: &Topology) -> bool {
+        self.state.agreement.repairs.is_old(0)
+            && topology.placement.iter().any(|it| it.generation > 0)
+    }
+
+    /// Whether an earlier release confirmed it with a leg in another group that has had a write-off. It is marked only
+    /// when that group's review reaches it, and we cannot know that the review has ended.
+    pub fn may_lack_old_legs(&self, decision: &Decision, topology: &Topology) -> bool {
+        let (repairs, Decision { transfer, outcome, .. }) =
+            (&self.state.agreement.repairs, decision);
+        let was_written_off =
+            |it: GroupId| it != self.group && topology.placement[it as usize].generation > 0;
+        repairs.is_old(0)
+            && repairs.begun.is_none_or(|(_, begun)| outcome.timestamp <= begun)
+            && outcome.verdict == Verdict::Confirmed
+            && transfer.legs.iter().any(|leg| was_written_off(self.sharding.group_of(leg.wallet)))
+    }
+
     pub(super) fn apply_repair(&mut self, record: RepairRecord) {
         let first_loss = self.state.agreement.first_loss();
         let Agreement { repairs, awaited, losses, .. } = &mut self.state.agreement;

@@ -21,6 +21,11 @@ use meridian_model::feed::{Event, GroupEvents, History, Kind, Loss, Query};
 use meridian_model::{GroupId, Invalid, Page, Position, Rows, Scan};
 use meridian_time::{Span, Timestamp};
 
+/// A group's safe time is seldom further behind than this, even across regions.
+const SAFE_AGE: Span = Span::from_secs(1);
+/// A round that is over so soon after its timestamp has hardly waited for it.
+const QUICK_ROUND: Span = Span::from_millis(50);
+
 /// Each round is [`Feed::begin_round`], [`Feed::add`] for each of its pages, and [`Feed::take`].
 /// A page that fails may be left out, and is then among those of the next round.
 pub struct Feed {
@@ -75,9 +80,18 @@ impl Feed {
         self.at
     }
 
-    /// It reads up to `now`, a time that has passed. Returns the pages to ask for.
+    /// It reads up to `now` at most, a time that has passed. Returns the pages to ask for.
+    ///
+    /// A page waits until its timestamp is safe, which for the present takes a round trip or two between regions.
+    /// So the rounds that follow a full page are read at a time that is safe already. It still moves on,
+    /// so that the groups which have been read to its end are asked again, and tell of any loss.
     pub fn begin_round(&mut self, now: Timestamp) -> Vec<(GroupId, Scan)> {
-        self.at = now.min(self.rest.until.unwrap_or(Timestamp::MAX));
+        let is_behind = self.merge.horizon().is_some_and(|it| it < Position::end_of(self.at));
+        let at = match is_behind && now - self.at > QUICK_ROUND {
+            true => (self.at + Span::NANOSECOND).max(now - SAFE_AGE),
+            false => now,
+        };
+        self.at = at.min(self.rest.until.unwrap_or(Timestamp::MAX));
         let end = Position::end_of(self.at);
         let behind = self.merge.running_low().into_iter().filter(|it| it.1 < end);
         behind.map(|(group, after)| (group, Scan::Feed { after })).collect()

@@ -101,6 +101,16 @@ fn events_that_were_read_but_not_sent_before_a_loss_are_dropped() {
 }
 
 #[test]
+fn a_feed_that_is_behind_still_hears_of_a_loss_in_a_group_that_it_has_read_to_the_end() {
+    let slow = group(&[1, 2, 3, 4, 5], &[]);
+    let mut feed = Feed::new(Query::after_time(Timestamp::ZERO), 2, 4);
+    round(&mut feed, &[group(&[30], &[]), slow.clone()], END).unwrap();
+    let (after, later) = ([group(&[25], &[20]), slow], END + QUICK_ROUND * 2);
+    let rest = [(); 2].map(|()| round(&mut feed, &after, later).unwrap()).concat();
+    assert_eq!(without_watermarks(&rest), [event(5, 5).position, event(25, 25).position]);
+}
+
+#[test]
 fn nothing_that_was_read_before_a_new_process_served_is_sent_after_that_is_told() {
     let slow = group(&[1, 2, 3, 4, 5], &[]);
     let mut feed = Feed::new(Query::after_time(Timestamp::ZERO), 2, 4);
@@ -110,6 +120,24 @@ fn nothing_that_was_read_before_a_new_process_served_is_sent_after_that_is_told(
     let rest = [(); 2].map(|()| round(&mut feed, &after, END).unwrap()).concat();
     assert_eq!(without_watermarks(&rest), [event(5, 5).position, event(60, 60).position]);
     assert_eq!(feed.new_sources(), 1);
+}
+
+#[test]
+fn a_feed_waits_for_the_present_once_for_all_the_pages_that_are_safe() {
+    // A page of four takes 10 ms once its timestamp is 150 ms old. An event comes every 5 ms.
+    let [gap, page, safe] = [5, 10, 150].map(Span::from_millis);
+    let groups = [group(&Vec::from_iter((1..4_000).map(|it| (gap * it).as_nanos())), &[])];
+    for stalled in [Span::ZERO, Span::from_secs(5)] {
+        let mut feed = Feed::new(Query::after_time(Timestamp::ZERO), 1, 4);
+        let (mut now, mut pages, mut waits) = (Timestamp::ZERO + stalled, 0, 0);
+        while now < Timestamp::ZERO + Span::from_secs(19) {
+            round(&mut feed, &groups, now).unwrap();
+            (pages, waits) = (pages + 1, waits + usize::from(now < feed.at() + safe));
+            now = now.max(feed.at() + safe) + page;
+        }
+        let behind = now - feed.rest.after.timestamp;
+        assert!(behind < Span::from_millis(700) && waits * 10 < pages, "{behind:?}, {waits}");
+    }
 }
 
 /// That event's place, and so its cursor, is also the watermark's.

@@ -10,7 +10,7 @@ use meridian_model::{
 use meridian_protocol::ports::{RequestTime, Requests, Safeguard, Ticket, TokenId};
 use meridian_time::{Monotonic, Span};
 
-use super::admission::{AdmissionDecision, leaders};
+use super::admission::{AdmissionDecision, Seat, leaders};
 use super::calls::Call;
 use super::leaving::{refuse, reply};
 use super::seen::Ahead;
@@ -40,12 +40,15 @@ impl Front {
             if let Some((deadline, seen)) = terms {
                 wallets.take(lane, request);
                 let groups = wallets.groups().iter().copied();
-                let window = leaders::riskiest(lane, groups).expect("it has a wallet");
+                let is_read = matches!(request, PackedRequest::Read { .. });
+                let window =
+                    self.admission.riskiest(lane, groups, is_read).expect("it has a wallet");
                 if let AdmissionDecision::Start =
                     self.admission.decide(now, window, token, waited, self.started())
                 {
-                    self.admission.start(now, window, token);
-                    let admitted = Admitted { ticket, token, deadline, seen, window: Some(window) };
+                    let seat = self.admission.seat(window, request.weight(wallets.count));
+                    self.admission.start(now, seat, token);
+                    let admitted = Admitted { ticket, token, deadline, seen, window: Some(seat) };
                     self.add_small(lane, admitted, request, &wallets);
                     continue;
                 }
@@ -121,8 +124,8 @@ impl Front {
             Ok(_) if time.deadline < counter => return refuse(lane, ticket, Refusal::Expired),
             Ok(own) => own.latest + (time.deadline - counter),
         };
-        let (now, window) = (lane.turn.now, leaders::window_for(lane, &request));
-        let token = time.token;
+        let (now, seat) = (lane.turn.now, self.admission.seat_for(lane, &request));
+        let (window, token) = (seat.window, time.token);
         let standing = || [self.admission.is_full(now, window), self.admission.is_light(token)];
         if leaders::are_too_slow(lane, &request, standing) {
             return refuse(lane, ticket, Overload::SlowLeader.refusal());
@@ -130,10 +133,10 @@ impl Front {
         let waited = (counter - time.sent).max(Span::ZERO);
         let arrival = Arrival { ticket, request, deadline, seen: time.seen };
         match self.admission.decide(now, window, token, waited, self.started()) {
-            AdmissionDecision::Start => self.admit(lane, window, token, arrival),
+            AdmissionDecision::Start => self.admit(lane, seat, token, arrival),
             AdmissionDecision::Queue => {
                 lane.turn.counters.queued += 1;
-                self.admission.queue(now - waited, window, token, arrival);
+                self.admission.queue(now - waited, seat, token, arrival);
             }
             AdmissionDecision::Refuse(cause) => refuse(lane, ticket, cause.refusal()),
         }
@@ -151,9 +154,9 @@ impl Front {
             );
         }
         while self.started() < lane.turn.config.limits.requests
-            && let Some((window, token, arrival)) = self.admission.next(lane.turn.now)
+            && let Some((seat, token, arrival)) = self.admission.next(lane.turn.now)
         {
-            self.admit(lane, window, token, arrival);
+            self.admit(lane, seat, token, arrival);
             if lane.peers.inbox.len() >= messages_max {
                 return true;
             }
@@ -162,7 +165,7 @@ impl Front {
     }
 
     #[inline(always)]
-    fn admit(&mut self, lane: &mut Lane, window: GroupId, token: TokenId, arrival: Arrival) {
+    fn admit(&mut self, lane: &mut Lane, seat: Seat, token: TokenId, arrival: Arrival) {
         let Arrival { ticket, request, deadline, seen } = arrival;
         let own = match lane.order.clock {
             Err(why) => return refuse(lane, ticket, why.into()),
@@ -172,8 +175,8 @@ impl Front {
             }
             Ok(own) => own,
         };
-        self.admission.start(lane.turn.now, window, token);
-        let admitted = Admitted { ticket, token, deadline, seen, window: Some(window) };
+        self.admission.start(lane.turn.now, seat, token);
+        let admitted = Admitted { ticket, token, deadline, seen, window: Some(seat) };
         if let Some(small) = SmallRequest::of(&request) {
             return self.add_single(lane, admitted, small);
         }

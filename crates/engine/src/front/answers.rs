@@ -8,7 +8,7 @@ use meridian_protocol::timing;
 use meridian_protocol::wire::{Answer, CallId};
 use meridian_time::{Span, Timestamp};
 
-use super::asking::{put_off, send};
+use super::asking::{put_off, put_off_transfer, send};
 use super::calls::Stage;
 use super::leaving::{scope_of, to_gate, wait_ends};
 use super::slots::IdKind;
@@ -58,7 +58,14 @@ impl Front {
                 return self.witnesses.enqueue(id);
             }
             Answer::Again | Answer::NeedsWitness => {
-                put_off(lane, part, matches!(call.request, Request::Transfer(_)), call.arrived);
+                if let Request::Transfer(transfer) = &call.request {
+                    let awaited = put_off_transfer(lane, part, transfer, call.arrived);
+                    if let Some((group, seat)) = awaited.zip(call.window.as_mut()) {
+                        self.admission.blame(lane.turn.now, seat, group);
+                    }
+                } else {
+                    put_off(lane, part, false, call.arrived);
+                }
                 return self.calls.watch(id);
             }
             Answer::Blocked(stamp) => {

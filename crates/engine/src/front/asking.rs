@@ -1,18 +1,17 @@
 //! Sending a call's questions to their groups, and when to send them again.
 
 use meridian_model::limits::PAGE_WEIGHT;
-use meridian_model::{Endpoint, GroupId, ReadAt, Request};
+use meridian_model::{Endpoint, GroupId, ReadAt, Request, Transfer, scatter};
 use meridian_protocol::ports::TokenId;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{LedgerMessage, Message, Query, TokenTag};
 use meridian_time::{Monotonic, Span};
 
+use super::admission::leaders::groups_of;
 use super::calls::{Call, Part, Stage};
 use super::rounds::Rounds;
 use crate::lane::Lane;
 
-/// A transfer that lost to an older one soon wins, so it backs off only after this many tries.
-const PROMPT_TRIES: u8 = 8;
 /// A read of the past that has been put off so often tries the followers too.
 const LEADERS_TRIES: u8 = 2;
 
@@ -107,15 +106,49 @@ pub fn is_unanswered_for_too_long(
     is_due
 }
 
-/// For a question that is to be asked again later.
+/// For a question that is to be asked again later. The leader is full, which more asking would only make worse.
 pub fn put_off(lane: &mut Lane, part: &mut Part, is_transfer: bool, arrived: Monotonic) {
     part.tries = part.tries.saturating_add(1);
     let most = match is_transfer {
         // No failover takes this long, so it is waiting for something that is overloaded or gone.
         true if lane.turn.now - arrived > timing::ATTEMPT => timing::RESEND,
-        true => timing::SWEEP * part.tries.saturating_sub(PROMPT_TRIES).min(10).into(),
-        // The leader is full, which more asking would only make worse.
+        true => timing::RESEND.min(timing::SWEEP * (1 << (part.tries - 1).min(7))),
         false => timing::SWEEP * (1 << part.tries.min(7)),
     };
     (part.not_before, part.sent) = (lane.turn.now + lane.turn.jitter(most), None);
+}
+
+/// Returns one of its groups that has no leader, if there is any. It then waits to hear of one, and asks
+/// sooner only in case its owner's leader can reach one that we cannot.
+pub fn put_off_transfer(
+    lane: &mut Lane,
+    part: &mut Part,
+    transfer: &Transfer,
+    arrived: Monotonic,
+) -> Option<GroupId> {
+    put_off(lane, part, true, arrived);
+    let awaited = groups_of(lane, transfer).find(|&it| lane.peers.route(&lane.turn, it).is_none());
+    if awaited.is_some() {
+        part.not_before = lane.turn.now + timing::RESEND + lane.turn.jitter(timing::RESEND);
+    }
+    part.leaders = digest_of_leaders(lane, transfer);
+    awaited
+}
+
+/// A transfer that has been put off goes at once if one of its groups has a new leader, and none lacks one.
+pub fn end_back_off_if_rerouted(lane: &Lane, call: &mut Call) {
+    if let (Request::Transfer(transfer), Stage::Asking(asking)) = (&call.request, &mut call.stage)
+        && let [part] = &mut asking.parts[..]
+        && part.not_before > lane.turn.now
+        && ![0, part.leaders].contains(&digest_of_leaders(lane, transfer))
+    {
+        part.not_before = lane.turn.now;
+    }
+}
+
+/// It is zero just if a group has none. Two others that are equal by chance only cost the rest of a back-off.
+fn digest_of_leaders(lane: &Lane, transfer: &Transfer) -> u8 {
+    let mut nodes = groups_of(lane, transfer).map(|it| lane.peers.routes.leader(it));
+    let sum = nodes.try_fold(0, |sum, it| Some(scatter(sum ^ (u64::from(it?.node) + 1))));
+    sum.map_or(0, |it| ((it >> 56) as u8).max(1))
 }

@@ -12,6 +12,7 @@ use meridian_time::{Monotonic, Timestamp};
 use smallvec::SmallVec;
 
 use super::Admitted;
+use super::admission::Seat;
 use super::slots::{IdKind, Numbered};
 
 #[repr(align(64))]
@@ -26,7 +27,7 @@ pub struct Call {
     /// Its stamp must be above this. See [`seen`](super::seen).
     pub seen: Timestamp,
     /// The window that it has a place in, until its leaders have answered.
-    pub window: Option<GroupId>,
+    pub window: Option<Seat>,
     pub token: TokenId,
     /// The first frame to leave after it arrived. Only readings from after that count for it.
     pub since: Sequence,
@@ -88,12 +89,22 @@ pub struct Part {
     pub sent: Option<Sent>,
     pub not_before: Monotonic,
     pub tries: u8,
+    /// For a transfer that has been put off: a digest of who led its groups then.
+    pub leaders: u8,
 }
 
 impl Part {
     #[inline(always)]
     pub fn new(group: GroupId, nearby: bool) -> Self {
-        Self { group, answered: false, nearby, sent: None, not_before: Monotonic::ZERO, tries: 0 }
+        Self {
+            group,
+            answered: false,
+            nearby,
+            sent: None,
+            not_before: Monotonic::ZERO,
+            tries: 0,
+            leaders: 0,
+        }
     }
 }
 

@@ -24,14 +24,14 @@ mod witness;
 
 use std::collections::BTreeSet;
 
-use meridian_model::{GroupId, Request, SmallRequests};
+use meridian_model::{Endpoint, Request, SmallRequests};
 use meridian_protocol::ports::{Ticket, TokenId};
 use meridian_protocol::wire::CallId;
 use meridian_time::{Monotonic, Timestamp};
 use rand::Rng;
 
 use crate::lane::Lane;
-use admission::Admission;
+use admission::{Admission, Seat};
 use advance::Advance;
 use calls::Call;
 use reads::Reads;
@@ -58,7 +58,7 @@ pub struct Admitted {
     /// Its stamp must be above this.
     seen: Timestamp,
     /// The window that it has a place in, until its leaders have answered.
-    window: Option<GroupId>,
+    window: Option<Seat>,
 }
 
 pub struct Front {
@@ -67,6 +67,8 @@ pub struct Front {
     transfers: Transfers,
     rounds: Rounds,
     admission: Admission<Arrival>,
+    /// By group, as admission last heard.
+    last_leaders: Vec<Option<Endpoint>>,
     seen: Seen,
     witnesses: Witnesses,
     advance: Advance,
@@ -92,6 +94,9 @@ impl Front {
                 lane.turn.config.topology.sharding.groups + 1,
                 nodes.map(|it| usize::from(it.lanes)).sum(),
             ),
+            last_leaders: (0..lane.turn.config.topology.sharding.groups)
+                .map(|group| lane.peers.routes.leader(group))
+                .collect(),
             seen: Seen::default(),
             witnesses: Witnesses::new(lane),
             advance: Advance::default(),
@@ -102,7 +107,7 @@ impl Front {
     }
 
     pub fn under_way(&self) -> usize {
-        self.started() + self.admission.queued() + self.seen.len()
+        self.started() + self.admission.requests_queued() + self.seen.len()
     }
 
     #[inline(always)]

@@ -1,4 +1,4 @@
-//! A front asks the followers of a far leader to confirm its term, at the same time as it sends that leader strong reads.
+//! A front asks the followers of a far leader to confirm its term, as it starts strong reads for that leader.
 //!
 //! The leader counts their answers, and asks them itself if those fail to come. So nothing here waits or is repeated.
 
@@ -14,7 +14,7 @@ use crate::lane::Lane;
 pub struct Rounds(FxHashMap<GroupId, (u64, FrontRound)>);
 
 impl Rounds {
-    /// The round for a strong read that is being sent to `leader`. It must begin after the read
+    /// The round for a strong read that is about to be sent to `leader`. It must begin after the read
     /// did, so only the reads of one turn share it.
     #[inline]
     pub fn join(
@@ -38,7 +38,9 @@ impl Rounds {
         let counter = lane.turn.counter().as_nanos().to_le_bytes();
         let round = FrontRound::new(xxh3_64_with_seed(&counter, call))?;
         self.0.insert(group, (turn, round));
-        for follower in lane.turn.possible_replicas(group, false) {
+        let topology = &lane.turn.config.topology;
+        for node in topology.placement[group as usize].homes() {
+            let follower = topology.endpoint(node, group);
             if follower != leader
                 && !lane.peers.is_sick(&lane.turn, follower.node)
                 && !lane.peers.is_backed_up(&lane.turn, follower)

@@ -5,11 +5,12 @@ use meridian_protocol::timing;
 use meridian_protocol::wire::CallId;
 use meridian_time::{Monotonic, Timestamp};
 
-use super::asking::resend_if_due;
+use super::admission::Admission;
+use super::asking::{end_back_off_if_rerouted, resend_if_due};
 use super::calls::{Call, Stage};
 use super::leaving::{refuse, reply};
 use super::slots::IdKind;
-use super::{Front, stale};
+use super::{Arrival, Front, stale};
 use crate::lane::Lane;
 
 /// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
@@ -21,9 +22,6 @@ const ROWS_PER_SWEEP: usize = ROWS_PER_CALL * RESENDS_PER_SWEEP;
 impl Front {
     /// Sends again what is due, and fails what has taken too long.
     pub fn sweep(&mut self, lane: &mut Lane, is_rerouted: bool) {
-        let groups = lane.turn.config.topology.sharding.groups;
-        let is_leaderless = |group| group < groups && lane.peers.routes.leader(group).is_none();
-        self.admission.expect_backlog(lane.turn.now, is_leaderless);
         for peer in lane.peers.links.broken_streams() {
             self.admission.make_room(lane.turn.now);
             // If it is gone, a hasty transfer that counts on its clock may have to be aborted and begun again.
@@ -33,14 +31,24 @@ impl Front {
         }
         let new_leaders = std::mem::take(&mut lane.peers.routes.new_leaders);
         self.admission.count_new_leaders(lane.turn.now, new_leaders);
+        if new_leaders > 0 {
+            self.expect_slow_starts(lane);
+        }
+        let (groups, mut refused) = (lane.turn.config.topology.sharding.groups, vec![]);
+        let is_leaderless = |group| group < groups && lane.peers.routes.leader(group).is_none();
         self.admission
-            .sweep(lane.turn.now, |arrival, refusal| refuse(lane, arrival.ticket, refusal));
+            .sweep(lane.turn.now, is_leaderless, |it, why| refused.push((it.ticket, why)));
+        refused.into_iter().for_each(|(ticket, why)| refuse(lane, ticket, why));
         let (mut failed, mut moved) = (vec![], vec![]);
         let concerns_all = is_rerouted || self.has_more_to_resend || lane.order.clock.is_err();
         let time = if concerns_all { Monotonic::MAX } else { lane.turn.now };
         let (rows_resent, has_section_ended) = self.sweep_sections(lane, time, ROWS_PER_SWEEP);
         let mut resent = rows_resent / ROWS_PER_CALL;
         for call in self.calls.due_by(time, lane.turn.now + lane.turn.profile.between_looks) {
+            if is_rerouted {
+                end_back_off_if_rerouted(lane, call);
+            }
+            blame_leaderless(lane, &mut self.admission, call);
             if let Some(failure) = overdue(lane, Life::of(call)) {
                 failed.push((call.id, failure));
             } else if let Some(oldest) = stale::move_back(lane, call) {
@@ -75,11 +83,33 @@ impl Front {
         self.calls.tidy();
     }
 
+    fn expect_slow_starts(&mut self, lane: &Lane) {
+        for (group, last) in (0..).zip(&mut self.last_leaders) {
+            if let Some(leader) = lane.peers.routes.leader(group)
+                && last.replace(leader) != Some(leader)
+            {
+                let is_ours = leader.node == lane.turn.config.me.node;
+                self.admission.expect_slow_start(lane.turn.now, group, is_ours);
+            }
+        }
+    }
+
     pub(super) fn fail(&mut self, lane: &mut Lane, id: CallId, failure: Failure) {
         if let Some(&mut Call { window: Some(window), token, .. }) = self.calls.get(id) {
             self.admission.abandon(window, token);
         }
         reply(lane, self.finish(id).0, Reply::Failed(failure));
+    }
+}
+
+/// A call that waits for a group with no leader moves to that group's window.
+fn blame_leaderless(lane: &Lane, admission: &mut Admission<Arrival>, call: &mut Call) {
+    if let (Stage::Asking(asking), Some(seat)) = (&call.stage, &mut call.window)
+        && let [part] = &asking.parts[..]
+        && !part.nearby
+        && lane.peers.routes.leader(part.group).is_none()
+    {
+        admission.blame(lane.turn.now, seat, part.group);
     }
 }
 

@@ -67,6 +67,8 @@ struct Sending {
     leaving: Vec<Leaving>,
     /// The lowest time that it has a place at the gate for.
     at_gate: Timestamp,
+    /// Its rows have then moved to the window of their owners' group.
+    has_lacked_leader: bool,
 }
 
 impl Numbered for Sending {
@@ -215,6 +217,7 @@ impl Transfers {
             packed: 0,
             leaving: vec![],
             at_gate: Timestamp::MAX,
+            has_lacked_leader: false,
         });
         self.by_first_row.insert(first_row, id);
         self.hints[group as usize][usize::from(is_hasty)][urgency] = self.open.len() as u32;
@@ -481,6 +484,12 @@ impl Front {
             } else if is_unanswered_for_too_long(lane, &sending.part, arrived, None) {
                 sending.send(lane);
                 resent += sending.packed;
+            } else if let group = sending.part.group
+                && lane.peers.routes.leader(group).is_none()
+                && !std::mem::replace(&mut sending.has_lacked_leader, true)
+            {
+                let seats = sending.rows.iter_mut().flat_map(|it| &mut it.window);
+                seats.for_each(|seat| self.admission.blame(lane.turn.now, seat, group));
             }
         }
         for &id in &ended {

@@ -11,7 +11,7 @@ use crate::lane::Lane;
 
 /// A lane with few wallets goes round sooner than it must, at this pace, which costs 0.05% of a core.
 const WALLET_GAP_MAX: Span = Span::from_micros(10);
-/// A step counts as so many more wallets, so that empty books take time too.
+/// A step counts as so many more wallets, so that empty books and reservations take time too.
 const STEP_WALLETS: i64 = 4_096;
 
 /// The next step.
@@ -27,8 +27,9 @@ pub struct Scrub {
 impl<D: Disk> Groups<D> {
     pub(super) fn scrub_wallets(&mut self, lane: &mut Lane) {
         let work = |it: &Group<D::Book>| {
-            i64::from(it.ledger.book.wallets())
-                + STEP_WALLETS * it.ledger.state.digests.segments() as i64
+            // A fault in a reservation that was just read shows only when the next round has read them all.
+            let steps = it.ledger.state.digests.segments() + 2 * it.ledger.book.extra_check_steps();
+            i64::from(it.ledger.book.wallets()) + STEP_WALLETS * steps as i64
         };
         let Some(gap) = timing::CHECKING.as_nanos().checked_div(self.iter().map(work).sum()) else {
             self.checking.due_at = lane.turn.now;
@@ -39,8 +40,11 @@ impl<D: Disk> Groups<D> {
             let Scrub { place, segment, due_at } = self.checking;
             let place = place % self.hosted.len();
             let ledger = &mut self.get_mut(self.hosted[place]).expect("it is hosted").ledger;
+            if !ledger.check_segment(segment) {
+                self.checking.due_at = due_at + gap * STEP_WALLETS;
+                continue;
+            }
             lane.turn.counters.segments_checked += 1;
-            ledger.check_segment(segment);
             let digests = &ledger.state.digests;
             let due_at = due_at + gap * (STEP_WALLETS + digests.slots(segment).len() as i64);
             let goes_on = segment + 1 < digests.segments();

@@ -280,7 +280,11 @@ impl<B: Book> Group<B> {
         {
             self.replica.leader().filter(|_| self.is_sound())?;
             let term = self.replica.term();
-            let doubt = |it: &_| self.ledger.may_doubt(it, term).then_some(Answer::Again);
+            let topology = &lane.turn.config.topology;
+            let doubt = |it: &_| {
+                (self.ledger.may_doubt(it, term) || self.ledger.may_lack_old_legs(it, topology))
+                    .then_some(Answer::Again)
+            };
             let (decided_at, answer) = self.ledger.final_outcome(identity, query, doubt).ok()??;
             // Only the leader can ask whether lost legs have come back, or were ever posted.
             let is_final = !matches!(answer, Answer::HalfApplied(_) | Answer::Again);

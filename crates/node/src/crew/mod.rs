@@ -267,7 +267,7 @@ impl Crew {
                 let cpu = thread_cpu();
                 let in_sockets = (cpu - weighed_cpu).saturating_sub(in_lanes);
                 planner.has_backlog = std::mem::take(&mut in_long_rounds) > in_lanes / 2;
-                planner.is_ample = self.gauge.load(0).is_ample;
+                planner.is_ample = self.gauge.load(0).is_ample || period.has_long_rounds();
                 planner.has_crowd = self.gauge.has_crowd();
                 self.weigh(&mut planner, now - weighed_at, in_sockets);
                 (weighed_at, weighed_cpu, in_lanes) = (now, cpu, Duration::ZERO);

@@ -43,7 +43,7 @@ pub struct Planner {
     /// Whether the sockets' thread spent most of the last weighing in long rounds. Being nearly full
     /// shows less: a thread fills its time with shorter turns, and hands would only do the same.
     pub has_backlog: bool,
-    /// See [`Load::is_ample`](meridian_engine::Load::is_ample).
+    /// Whether the load [is ample](meridian_engine::Load::is_ample), or its rounds [are long](meridian_engine::Rounds::are_long).
     pub is_ample: bool,
     /// Callers that wait for each answer allow no period. Any number of threads then fill their time with
     /// ever smaller turns, so being full shows no need for more. See journal/waiting-callers.md.

@@ -17,7 +17,7 @@ use super::{Callers, Lanes, Report, World};
 use crate::crew::Work;
 use crate::nonces::{LaneTokens, TokenFile};
 use crate::pace::Replies;
-use crate::peers::Outgoing;
+use crate::peers::{Haste, Outgoing};
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
 const WAIT_MAX: Duration = Duration::from_millis(100);
@@ -188,7 +188,9 @@ impl Driver {
         self.node.world.send(self.me.lane, &mut self.outgoing);
         if self.held_until.take_if(|at| *at <= now + RIDE_EARLY).is_some() {
             self.node.world.send_held();
-        } else if let Some(rounds) = rounds.filter(|_| self.outgoing.iter().any(|it| it.may_wait)) {
+        } else if let Some(rounds) =
+            rounds.filter(|_| self.outgoing.iter().any(|it| it.haste.may_wait))
+        {
             self.held_until.get_or_insert(now + rounds.wait_for_ride().to_duration());
         }
     }
@@ -210,10 +212,15 @@ impl Driver {
                 }
                 self.engine.recycle(frame);
             }
-            Effect::Send { to, frame, direct, ride } => {
+            Effect::Send { to, frame, direct, hurries, ride } => {
                 let is_syncing = || self.node.lanes.is_syncing();
                 let may_wait = rounds.is_some_and(|it| it.has_ride(ride, is_syncing));
-                self.outgoing.push(Outgoing { to, frame, direct, may_wait })
+                self.outgoing.push(Outgoing {
+                    to,
+                    frame,
+                    direct,
+                    haste: Haste { hurries, may_wait },
+                })
             }
             Effect::Persist(batch) => {
                 self.node.lanes.lanes[usize::from(self.me.lane)]

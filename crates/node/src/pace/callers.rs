@@ -132,7 +132,11 @@ mod tests {
     fn it_sleeps_until_just_before_a_round_unless_it_is_busy() {
         let (mut effort, micros) = (Effort::default(), Span::from_micros);
         let mut sleep = |now: i64, cpu| {
-            let rounds = Rounds { until_next: micros(3_000 - now % 3_000), between: micros(3_000) };
+            let rounds = Rounds {
+                until_next: micros(3_000 - now % 3_000),
+                between: micros(3_000),
+                are_across_regions: false,
+            };
             effort.sleep(micros(now), micros(cpu), rounds).map(Span::as_micros)
         };
         assert_eq!([sleep(1_000, 50), sleep(2_800, 100)], [Some(1_750), Some(2_950)]);

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{Period, Rounds};
+use meridian_engine::{LinkKind, Period, Rounds};
 use meridian_time::Span;
 use meridian_timekeeper::precise::tighten_timers;
 use parking_lot::Mutex;
@@ -47,6 +47,7 @@ struct Shared {
     between_rounds: AtomicI64,
     /// From [`ORIGIN`] to the start of a recent or the next round.
     round_at: AtomicI64,
+    are_rounds_across_regions: AtomicBool,
     bells: Mutex<Vec<Arc<Bell>>>,
 }
 
@@ -81,8 +82,12 @@ impl SharedPeriod {
         self.get().pace().max(self.beat())
     }
 
-    pub fn link_gap(&self) -> Span {
-        self.get().link_gap(self.beat())
+    pub fn link_gap(&self, link: LinkKind) -> Span {
+        self.get().link_gap(link, self.beat(), self.rounds_at(self.now()))
+    }
+
+    pub fn has_long_rounds(&self) -> bool {
+        self.rounds_at(self.now()).is_some_and(Rounds::are_long)
     }
 
     pub fn between_rounds(&self) -> Option<Span> {
@@ -100,6 +105,9 @@ impl SharedPeriod {
         if let Some(rounds) = rounds {
             let at = Span::from(now - *ORIGIN) + rounds.until_next;
             update(&self.0.round_at, at, ROUND_JITTER_NANOS);
+            if self.0.are_rounds_across_regions.load(Relaxed) != rounds.are_across_regions {
+                self.0.are_rounds_across_regions.store(rounds.are_across_regions, Relaxed);
+            }
         }
         update(&self.0.between_rounds, rounds.map_or(Span::ZERO, |it| it.between), 0);
     }
@@ -107,7 +115,9 @@ impl SharedPeriod {
     fn rounds_at(&self, now: Span) -> Option<Rounds> {
         let between = self.between_rounds()?;
         let until = self.0.round_at.load(Relaxed) - now.as_nanos();
-        Some(Rounds { until_next: Span::from_nanos(until.rem_euclid(between.as_nanos())), between })
+        let until_next = Span::from_nanos(until.rem_euclid(between.as_nanos()));
+        let are_across_regions = self.0.are_rounds_across_regions.load(Relaxed);
+        Some(Rounds { until_next, between, are_across_regions })
     }
 
     /// From a fixed origin.

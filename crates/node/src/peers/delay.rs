@@ -1,20 +1,53 @@
 //! Stands in for a wide-area network when several regions run on one machine.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meridian_timekeeper::precise::tighten_timers;
-use parking_lot::{Condvar, Mutex};
+use meridian_timekeeper::Alarm;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
-/// Far more than the frames that a node sends in one crossing of an ocean.
+use super::wire::Frame;
+
+/// Far more than the turns in which a node sends frames during one crossing of an ocean.
 const DELAYED_MAX: usize = 1 << 18;
 
-/// Holds items for a while, on a thread of its own because the runtime's timers are a millisecond
-/// coarse. Items with the same delay leave in the order they came.
+/// A copy of the frames that one turn sends to one node.
+pub struct Parcel {
+    /// Each has the length of its payload in place of that.
+    frames: Vec<Frame<usize>>,
+    payloads: Vec<u8>,
+}
+
+impl Parcel {
+    pub fn of<'a>(frames: impl Iterator<Item = Frame<&'a [u8]>>) -> Self {
+        let mut payloads = Vec::new();
+        let copy = |Frame { from, to, way, payload }: Frame<&[u8]>| {
+            payloads.extend_from_slice(payload);
+            Frame { from, to, way, payload: payload.len() }
+        };
+        Self { frames: frames.map(copy).collect(), payloads }
+    }
+
+    pub fn count(&self) -> usize {
+        self.frames.len()
+    }
+
+    pub fn frames(&self) -> impl Iterator<Item = Frame<&[u8]>> {
+        let mut rest = &self.payloads[..];
+        self.frames.iter().map(move |&Frame { from, to, way, payload: length }| Frame {
+            from,
+            to,
+            way,
+            payload: rest.split_off(..length).expect("it was copied"),
+        })
+    }
+}
+
+/// Holds items for a while. Those with the same delay leave in the order they came.
 pub struct DelayLine<T> {
     line: Mutex<Line<T>>,
-    sooner: Condvar,
+    sooner: Notify,
 }
 
 struct Line<T> {
@@ -22,19 +55,10 @@ struct Line<T> {
     taken_in: u64,
 }
 
-impl<T: Send + 'static> DelayLine<T> {
-    pub fn start(release: impl Fn(T) + Send + 'static) -> Arc<Self> {
+impl<T> DelayLine<T> {
+    pub fn new() -> Self {
         let line = Mutex::new(Line { delayed: BTreeMap::new(), taken_in: 0 });
-        let this = Arc::new(Self { line, sooner: Condvar::new() });
-        let shared = this.clone();
-        let run = move || {
-            tighten_timers();
-            loop {
-                release(shared.next_due());
-            }
-        };
-        std::thread::Builder::new().name("wan".into()).spawn(run).expect("cannot start a thread");
-        this
+        Self { line, sooner: Notify::new() }
     }
 
     /// Returns false, and drops the item, if the line is full.
@@ -52,17 +76,27 @@ impl<T: Send + 'static> DelayLine<T> {
         true
     }
 
-    fn next_due(&self) -> T {
-        let mut line = self.line.lock();
+    /// It is for the thread that writes to the sockets, which would otherwise be woken for each item.
+    pub async fn run(&self, mut alarm: Alarm, release: impl Fn(T)) {
         loop {
-            match line.delayed.first_entry() {
-                Some(first) if first.key().0 <= Instant::now() => return first.remove(),
-                Some(first) => {
-                    let due = first.key().0;
-                    self.sooner.wait_until(&mut line, due);
-                }
-                None => self.sooner.wait(&mut line),
+            let now = Instant::now();
+            while let Some(item) = self.take_due(now) {
+                release(item);
+            }
+            let next = self.line.lock().delayed.first_key_value().map(|(first, _)| first.0);
+            let Some(due) = next else {
+                self.sooner.notified().await;
+                continue;
+            };
+            tokio::select! {
+                () = self.sooner.notified() => {}
+                () = alarm.ring_by(due) => {}
             }
         }
+    }
+
+    fn take_due(&self, now: Instant) -> Option<T> {
+        let mut line = self.line.lock();
+        line.delayed.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
     }
 }

@@ -39,6 +39,26 @@ pub const GAP_MIN: Duration = Duration::from_millis(1);
 /// For this long after our own call connected, the peer's call is taken to have crossed it.
 const CROSSING: Duration = Duration::from_secs(1);
 
+/// How soon frames are to be written.
+#[derive(Clone, Copy)]
+pub struct Haste {
+    /// They do not wait for the link's turn.
+    pub hurries: bool,
+    /// For a later frame to their node, or for [`Transport::send_held`].
+    pub may_wait: bool,
+}
+
+impl Haste {
+    /// For a frame that no lane of ours has made.
+    pub fn of_way(way: RelayHeader) -> Self {
+        Self { hurries: way.is_urgent, may_wait: false }
+    }
+
+    pub fn of_all(mut each: impl Iterator<Item = Self> + Clone) -> Self {
+        Self { hurries: each.clone().any(|it| it.hurries), may_wait: each.all(|it| it.may_wait) }
+    }
+}
+
 pub struct Link {
     peer: NodeId,
     /// Encoded frames from all lanes, which leave in one write.
@@ -71,22 +91,21 @@ impl Link {
     }
 
     /// Returns how many it took. The rest are dropped, since too much is waiting already.
-    /// If they `may_wait`, they leave with the next write.
     pub fn queue(
         &self,
         frames: impl IntoIterator<Item = Frame<impl Deref<Target = [u8]>>>,
-        may_wait: bool,
+        Haste { hurries, may_wait }: Haste,
     ) -> usize {
         let mut queued = self.queued.lock();
-        let (mut taken, mut is_urgent) = (0, false);
+        let mut taken = 0;
         for frame in frames {
             if queued.len() > QUEUED_BYTES_MAX {
                 break;
             }
             frame.encode(&mut queued);
-            (taken, is_urgent) = (taken + 1, is_urgent || frame.way.is_urgent);
+            taken += 1;
         }
-        let hurries = is_urgent && !self.is_urgent.swap(true, Relaxed);
+        let hurries = hurries && !self.is_urgent.swap(true, Relaxed);
         let prompts = !may_wait && !self.is_prompted.swap(true, Relaxed);
         drop(queued);
         if prompts || hurries && self.is_prompted.load(Relaxed) {

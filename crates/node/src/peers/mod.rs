@@ -28,9 +28,10 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use meridian_cluster::{Address, Lookup, Roster};
-use meridian_engine::FRAME_BYTES_MAX;
 use meridian_engine::relay::{LINK_TICK, LinkAction, RelayHeader, Relays, Router, Signal};
+use meridian_engine::{FRAME_BYTES_MAX, LinkKind};
 use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_timekeeper::Alarm;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
@@ -38,12 +39,12 @@ use crate::pace::{SharedPeriod, spawn_runtime};
 use crate::port::{self, Accepted, Connection, Place, Port, Socket};
 pub use copy::Duplex;
 pub use copy_pace::Strain;
-use delay::DelayLine;
+use delay::{DelayLine, Parcel};
 use file_versions::FileVersions;
 pub use handshake::Credentials;
 use handshake::HANDSHAKE_TIMEOUT;
-pub use link::GAP_MIN;
 use link::Link;
+pub use link::{GAP_MIN, Haste};
 pub use wire::TIME;
 use wire::{Frame, Purpose, ROUTER};
 
@@ -56,6 +57,8 @@ pub struct Peer {
     pub lookup: Lookup,
     /// Simulated distance, added to each frame that we send it.
     pub delay: Duration,
+    /// It is in another region.
+    pub is_far: bool,
     pub relays: Relays,
     /// No frame or copy passes between it and us.
     pub is_revoked: bool,
@@ -66,8 +69,7 @@ pub struct Outgoing {
     pub to: Endpoint,
     pub frame: Vec<u8>,
     pub direct: bool,
-    /// For a later frame to its node, or for [`Transport::send_held`].
-    pub may_wait: bool,
+    pub haste: Haste,
 }
 
 /// The node, as the transport sees it.
@@ -117,7 +119,7 @@ pub struct Transport {
     /// The links on which frames may be waiting for a ride.
     holding: Mutex<BTreeSet<NodeId>>,
     receiver: Box<dyn Receiver>,
-    wan: OnceLock<Arc<DelayLine<Frame>>>,
+    wan: DelayLine<(NodeId, RelayHeader, Haste, Parcel)>,
     injected_delay_micros: AtomicU64,
     period: SharedPeriod,
     copies: copy::Permits,
@@ -146,7 +148,7 @@ impl Transport {
             holding: Mutex::default(),
             slots: (0..=NodeId::MAX).map(|_| Slot::default()).collect(),
             receiver: Box::new(receiver),
-            wan: OnceLock::new(),
+            wan: DelayLine::new(),
             injected_delay_micros: AtomicU64::new(0),
             period,
             copies: copy::Permits::default(),
@@ -158,6 +160,8 @@ impl Transport {
         acceptor
             .spawn(port.listen(listener, move |socket, place| this.clone().meet(socket, place)));
         runtime.spawn(transport.clone().watch_links());
+        let _context = runtime.enter();
+        runtime.spawn(transport.clone().release_delayed(Alarm::new()?));
         Ok(transport)
     }
 
@@ -227,27 +231,18 @@ impl Transport {
         };
         frames.sort_by_key(|it| it.to.node);
         for alike in frames.chunk_by(|a, b| (a.to.node, a.direct) == (b.to.node, b.direct)) {
-            let (node, mut way) = (alike[0].to.node, RelayHeader::new(alike[0].direct));
+            let (node, way) = (alike[0].to.node, RelayHeader::new(alike[0].direct));
+            let haste = Haste::of_all(alike.iter().map(|it| it.haste));
             let frames = alike.iter().filter(fits);
+            let frames = frames.map(|it| Frame { from, to: it.to, way, payload: &it.frame[..] });
             let taken = match peers.get(usize::from(node)).map(|peer| peer.delay + injected) {
                 None => 0,
-                Some(Duration::ZERO) => {
-                    let next = self.router.lock().route(from.node, node, &mut way);
-                    self.queue(
-                        next,
-                        frames.map(|it| Frame { from, to: it.to, way, payload: &it.frame[..] }),
-                        alike.iter().all(|it| it.may_wait),
-                    )
+                Some(Duration::ZERO) => self.send_alike(node, way, frames, haste),
+                Some(delay) => {
+                    let parcel = Parcel::of(frames);
+                    let count = parcel.count();
+                    if self.wan.delay((node, way, haste, parcel), delay) { count } else { 0 }
                 }
-                Some(delay) => frames
-                    .map(|it| Frame {
-                        from,
-                        to: it.to,
-                        way,
-                        payload: Bytes::copy_from_slice(&it.frame),
-                    })
-                    .map(|frame| usize::from(self.wan().delay(frame, delay)))
-                    .sum(),
             };
             (taken..alike.len()).for_each(|_| self.count_drop(false));
         }
@@ -258,17 +253,33 @@ impl Transport {
         let has_no_hubs = |peer: &Peer| peer.relays == Relays::default();
         let direct = self.peers.load().get(usize::from(node)).is_some_and(has_no_hubs);
         let to = Endpoint { node, lane: TIME };
-        self.send(TIME, &mut [Outgoing { to, frame, direct, may_wait: false }]);
+        self.send(
+            TIME,
+            &mut [Outgoing { to, frame, direct, haste: Haste { hurries: true, may_wait: false } }],
+        );
     }
 
-    /// Queues a frame, our own or one passing through, on the next link of its way.
+    /// Queues frames of ours that all go the same `way` to `node`. Returns how many were not dropped.
+    fn send_alike<'a>(
+        self: &Arc<Self>,
+        node: NodeId,
+        mut way: RelayHeader,
+        frames: impl Iterator<Item = Frame<&'a [u8]>>,
+        haste: Haste,
+    ) -> usize {
+        let next = self.router.lock().route(self.credentials.me, node, &mut way);
+        self.queue(next, frames.map(|frame| Frame { way, ..frame }), haste)
+    }
+
+    /// Queues a frame that is passing through on the next link of its way.
     fn dispatch(
         self: &Arc<Self>,
         last: NodeId,
         mut frame: Frame<impl Deref<Target = [u8]>>,
     ) -> bool {
         let next = self.router.lock().route(last, frame.to.node, &mut frame.way);
-        self.file_versions.may_relay_for(last) && self.queue(next, [frame], false) == 1
+        let haste = Haste::of_way(frame.way);
+        self.file_versions.may_relay_for(last) && self.queue(next, [frame], haste) == 1
     }
 
     /// Returns how many were not dropped.
@@ -276,16 +287,12 @@ impl Transport {
         self: &Arc<Self>,
         next: NodeId,
         frames: impl IntoIterator<Item = Frame<impl Deref<Target = [u8]>>>,
-        may_wait: bool,
+        haste: Haste,
     ) -> usize {
-        if may_wait {
+        if haste.may_wait {
             self.holding.lock().insert(next);
         }
-        if self.slot(next).cut_to.load(Relaxed) {
-            0
-        } else {
-            self.link(next).queue(frames, may_wait)
-        }
+        if self.slot(next).cut_to.load(Relaxed) { 0 } else { self.link(next).queue(frames, haste) }
     }
 
     pub fn send_held(self: &Arc<Self>) {
@@ -293,13 +300,11 @@ impl Transport {
         holding.into_iter().for_each(|node| self.link(node).send_held());
     }
 
-    /// The least time between two writes to `node`. Replicas and witnesses never wait.
+    /// The least time between two writes to `node`, unless a frame hurries.
     fn gap(&self, node: NodeId) -> Duration {
-        if self.router.lock().is_direct(node) {
-            Duration::ZERO
-        } else {
-            self.period.link_gap().to_duration()
-        }
+        let is_far = self.peers.load()[usize::from(node)].is_far;
+        let is_direct = self.router.lock().is_direct(node);
+        self.period.link_gap(LinkKind { is_far, is_direct }).to_duration()
     }
 
     /// A relay's word is taken for who sent a frame: every node is trusted with the ledger anyway.
@@ -335,7 +340,8 @@ impl Transport {
             LinkAction::Signal { to, way, signal } => {
                 let [from, to] =
                     [self.credentials.me, to].map(|node| Endpoint { node, lane: ROUTER });
-                self.queue(neighbour, [Frame { from, to, way, payload: signal.encode() }], false);
+                let frame = Frame { from, to, way, payload: signal.encode() };
+                self.queue(neighbour, [frame], Haste::of_way(way));
             }
         }
     }
@@ -361,13 +367,14 @@ impl Transport {
         self.slot(node).link.get_or_init(|| Link::start(self, node))
     }
 
-    fn wan(self: &Arc<Self>) -> &DelayLine<Frame> {
-        self.wan.get_or_init(|| {
-            let this = self.clone();
-            DelayLine::start(move |frame| {
-                this.count_drop(this.dispatch(this.credentials.me, frame))
-            })
-        })
+    async fn release_delayed(self: Arc<Self>, alarm: Alarm) {
+        let release = |(node, way, haste, parcel): (NodeId, RelayHeader, Haste, Parcel)| {
+            // No lane would send for them now.
+            let haste = Haste { may_wait: false, ..haste };
+            let taken = self.send_alike(node, way, parcel.frames(), haste);
+            (taken..parcel.count()).for_each(|_| self.count_drop(false));
+        };
+        self.wan.run(alarm, release).await
     }
 
     async fn watch_links(self: Arc<Self>) {

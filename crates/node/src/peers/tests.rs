@@ -14,6 +14,8 @@ mod file_versions;
 mod names;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+const AT_ONCE: Haste = Haste { hurries: true, may_wait: false };
+const IN_TURN: Haste = Haste { hurries: false, may_wait: false };
 
 struct Cluster {
     file: ClusterFile,
@@ -82,12 +84,12 @@ impl End {
 
     fn send(&self, node: NodeId, payload: impl Into<Bytes>) {
         let (to, frame) = (Endpoint { node, lane: 2 }, payload.into().to_vec());
-        self.transport.send(1, &mut [Outgoing { to, frame, direct: true, may_wait: false }]);
+        self.transport.send(1, &mut [Outgoing { to, frame, direct: true, haste: AT_ONCE }]);
     }
 
     fn send_any_way(&self, node: NodeId, payload: &'static str) {
         let (to, frame) = (Endpoint { node, lane: 2 }, payload.into());
-        self.transport.send(1, &mut [Outgoing { to, frame, direct: false, may_wait: false }]);
+        self.transport.send(1, &mut [Outgoing { to, frame, direct: false, haste: IN_TURN }]);
     }
 
     fn next(&self) -> Bytes {
@@ -125,6 +127,7 @@ fn peers_at(ports: [u16; 3], delay: Duration) -> Vec<Peer> {
         address: address(port),
         lookup: Default::default(),
         delay,
+        is_far: false,
         relays: Relays::default(),
     };
     (0..).zip(ports).map(peer).collect()
@@ -152,7 +155,8 @@ fn a_frame_that_may_wait_leaves_before_the_next_or_when_it_is_sent_for() {
     a.reach(&b, "hello");
     let hold = |payload: &str| {
         let (to, frame) = (Endpoint { node: 1, lane: 2 }, payload.into());
-        a.transport.send(1, &mut [Outgoing { to, frame, direct: true, may_wait: true }]);
+        let haste = Haste { may_wait: true, ..AT_ONCE };
+        a.transport.send(1, &mut [Outgoing { to, frame, direct: true, haste }]);
     };
     let next = || std::iter::repeat_with(|| b.next()).find(|it| it != "hello").unwrap();
     hold("rider");
@@ -161,6 +165,25 @@ fn a_frame_that_may_wait_leaves_before_the_next_or_when_it_is_sent_for() {
     hold("alone");
     a.transport.send_held();
     assert_eq!(next(), "alone");
+}
+
+/// The period is so long that a frame which waits for its link's turn does not come.
+#[test]
+fn across_regions_even_a_direct_frame_waits_for_its_links_turn_unless_one_hurries() {
+    let [a, b] = pair(&Cluster::new(), Duration::ZERO);
+    a.reach(&b, "hello");
+    let between = meridian_time::Span::from_secs(3_600);
+    let rounds = meridian_engine::Rounds { until_next: between, between, are_across_regions: true };
+    a.transport.period.set(meridian_engine::Period(between), Some(rounds), Instant::now());
+    a.reach(&b, "first");
+    let (to, frame) = (Endpoint { node: 1, lane: 2 }, "patient".into());
+    // Or it could join a write that is still to come.
+    a.send(1, "last");
+    while b.next() != "last" {}
+    a.transport.send(1, &mut [Outgoing { to, frame, direct: true, haste: IN_TURN }]);
+    assert!(b.received.recv_timeout(Duration::from_millis(20)).is_err());
+    a.send(1, "hurried");
+    assert_eq!([b.next(), b.next()], ["patient", "hurried"]);
 }
 
 #[test]

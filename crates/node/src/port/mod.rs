@@ -91,6 +91,8 @@ pub struct Place {
     /// Of the first token that it showed.
     role: OnceLock<Role>,
     token: AtomicU64,
+    /// A proxy's connection may carry many.
+    last_token: AtomicU64,
     /// The thread that it has moved to.
     home: OnceLock<Arc<Handle>>,
     /// `None` once it is closing, so that no other is closed for what this one is about to free.
@@ -187,6 +189,7 @@ impl Port {
                 calls_denied: 0.into(),
                 role: OnceLock::new(),
                 token: 0.into(),
+                last_token: 0.into(),
                 home: OnceLock::new(),
                 usage: Mutex::new(Some(Usage::default())),
                 used_at: self.millis().into(),
@@ -342,6 +345,7 @@ impl Place {
 
     /// A call has come with a valid token.
     pub fn identify(&self, role: Role, token: TokenId) {
+        self.last_token.store(token, Relaxed);
         if self.role.set(role).is_ok() {
             self.token.store(token, Relaxed);
             match role {
@@ -359,6 +363,10 @@ impl Place {
 
     fn token(&self) -> TokenId {
         self.token.load(Relaxed)
+    }
+
+    pub fn last_token(&self) -> TokenId {
+        self.last_token.load(Relaxed)
     }
 
     /// A call has come without a valid token.

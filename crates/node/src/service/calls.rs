@@ -18,6 +18,7 @@ use super::head::{Head, slim_request};
 use super::json;
 use super::methods::Rules;
 use super::session::{Incoming, Outgoing, Session};
+use super::slices;
 use super::unary::{self, Method, Respond, Waiting};
 
 pub(super) struct Calls {
@@ -117,7 +118,7 @@ impl Calls {
 
     fn go_long(&self, id: StreamId, head: Request<()>, rules: &Rules, call: Admitted) {
         let Admitted { permit, deadline, mut charge, long_bytes } = call;
-        let place = &self.session.place;
+        let (place, token) = (&self.session.place, permit.id);
         charge.set(long_bytes);
         let body = Incoming(self.session.clone(), id);
         let (body, buffers) = Inbound::new(body, place.clone(), rules, deadline.began);
@@ -129,11 +130,12 @@ impl Calls {
         };
         let outbound = Outbound::new(place.clone(), rules.is_stream);
         let respond = Outgoing(self.session.clone(), id);
-        // On its connection's thread, even if it comes before that has moved there.
-        place.home().expect("it has been admitted").spawn(async move {
+        let serve = Box::pin(async move {
             // An error means that the caller has gone away.
             let _ = outbound.send(response, respond, cut_off).await;
             drop((charge, buffers));
         });
+        // On its connection's thread, even if it comes before that has moved there.
+        slices::spawn(place.home().expect("it has been admitted"), move || token, serve);
     }
 }

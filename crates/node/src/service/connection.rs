@@ -25,6 +25,7 @@ use super::calls::Calls;
 use super::gate::Gate;
 use super::head::Head;
 use super::json::http1;
+use super::slices;
 use crate::port::{self, Accepted, Place, Socket};
 
 /// A ping is sent this often, and must be answered before the next.
@@ -52,7 +53,8 @@ pub async fn serve(api: Arc<Api>, socket: Socket, accepted: Accepted) {
         Poll::Pending => place.home().map_or(Poll::Pending, |home| Poll::Ready(Some(home))),
     });
     if let Some(home) = home.await {
-        home.spawn(life);
+        let place = place.clone();
+        slices::spawn(home, move || place.last_token(), life);
     }
 }
 

@@ -102,7 +102,7 @@ impl<L: Fn(Option<WalletId>) -> usize, K: FnMut(&Request) -> Option<Metered>> It
             return self.other(tag, Ok(request.into()), conditions);
         }
         let (lane, conditions) =
-            ((self.lane_for)(Some(request.first_wallet())), self.aged(conditions));
+            ((self.lane_for)(Some(request.lane_wallet())), self.aged(conditions));
         if self.small[lane].is_empty() {
             self.begin_small(lane);
         }

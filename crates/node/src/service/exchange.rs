@@ -20,7 +20,9 @@ use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, Stream, StreamExt};
 use meridian_api::{AnswersBuilder, Malformed, Spacing, Transit, pb};
 use meridian_cluster::Role;
-use meridian_model::limits::{ITEM_BYTES, Limit, PAUSE_MAX, SUBMISSION_WEIGHT, UNANSWERED_ITEMS};
+use meridian_model::limits::{
+    ITEM_BYTES, Limit, PAUSE_MAX, SUBMISSION_WEIGHT, UNANSWERED_ITEMS, WALLETS_PER_WEIGHT,
+};
 use meridian_model::{AskedLeg, Leg, Refusal, Replies, Request, Transfer};
 use meridian_time::Monotonic;
 use slab::Slab;
@@ -152,7 +154,11 @@ impl Exchange {
             if self.caller.role != Role::Auditor {
                 self.caller.meters.lanes.note_batch(&mut self.spacing, &batch);
             }
-            items += batch.items().max(batch.wallets() / 4).max(columns / ITEM_BYTES).max(1);
+            items += batch
+                .items()
+                .max(batch.wallets() / WALLETS_PER_WEIGHT)
+                .max(columns / ITEM_BYTES)
+                .max(1);
             received.push(batch);
             if items >= DEALT_ITEMS_MAX || self.unanswered + items >= UNANSWERED_ITEMS {
                 // Answer some before reading on, but do read on: silence looks like death.
@@ -170,7 +176,8 @@ impl Exchange {
             return Ok(());
         }
         let reads = batches.iter().filter_map(|it| it.reads.as_ref());
-        let read_weight = reads.clone().map(|it| it.tags.len() + it.wallets.len() / 4).sum();
+        let read_weight =
+            reads.clone().map(|it| it.tags.len() + it.wallets.len() / WALLETS_PER_WEIGHT).sum();
         let (writes, now) = (items - reads.map(|it| it.tags.len()).sum::<usize>(), Instant::now());
         door::check_flood(&meters.lanes, now, permit.id, Work { read_weight, writes })?;
         if self.unanswered == 0 {

@@ -131,22 +131,20 @@ impl pb::ledger_server::Ledger for Ledger {
             "asked to open wallets"
         );
         pass(&call, call.get_ref().seen).await?;
-        let (topology, place) = (self.node.cluster.load().topology(), caller(&call).place);
+        let (topology, caller) = (self.node.cluster.load().topology(), caller(&call));
         // The leaders would stop it too, but only after it had filled the ledger for good.
         let wallets_max = topology.wallets_max(self.node.id, self.node.wallets_max);
         let opened = match call.get_ref().job_wallets > wallets_max {
             true => Err(status_of(Invalid::LedgerFull { wallets_max })),
             false if !call.get_ref().names.is_empty() => {
-                super::names::open(&self.node.lanes, topology.sharding, call.into_inner()).await
+                super::names::open(&caller, topology.sharding, call.into_inner()).await
             }
-            false => {
-                open_wallets(&self.node.lanes, &place, topology.sharding, call.into_inner()).await
-            }
+            false => open_wallets(&caller, topology.sharding, call.into_inner()).await,
         };
         if let Err(status) = &opened
             && let Some(Failure::Invalid(Invalid::LedgerFull { .. })) = failure_of(status)
         {
-            place.refuse(Limit::Wallets, 1);
+            caller.place.refuse(Limit::Wallets, 1);
         }
         opened.map(Response::new)
     }

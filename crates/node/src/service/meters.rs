@@ -150,12 +150,14 @@ pub struct Share {
     queues: Queues,
     rows: tokio::sync::Mutex<()>,
     future: Arc<Semaphore>,
+    /// Its large openings, which wait to be sorted.
+    pub sorting: tokio::sync::Mutex<()>,
 }
 
 impl Default for Share {
     fn default() -> Self {
         let future = Semaphore::new(limits::FUTURE_WEIGHT_PER_TOKEN).into();
-        Self { queues: Queues::default(), rows: ().into(), future }
+        Self { queues: Queues::default(), rows: ().into(), future, sorting: ().into() }
     }
 }
 

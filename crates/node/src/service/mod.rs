@@ -38,6 +38,7 @@ mod readers;
 pub mod rig;
 mod scope;
 mod session;
+mod slices;
 mod snapshot;
 mod statement;
 mod totals;

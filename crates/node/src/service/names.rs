@@ -19,14 +19,13 @@ use super::meters::Caller;
 use super::open::lack_of_room;
 use super::snapshot::{Snapshot, pick};
 use super::visibility::Fact;
-use crate::lane::Lanes;
 
 const REQUESTS_AT_ONCE: usize = 64;
 /// A name takes up to six rows.
 const NAMES_PAGE_ROWS: u32 = 4 * PAGE_ROWS;
 
 pub async fn open(
-    lanes: &Lanes,
+    caller: &Caller,
     sharding: Sharding,
     call: pb::OpenWalletsRequest,
 ) -> Result<pb::OpenWalletsReply, Status> {
@@ -49,7 +48,7 @@ pub async fn open(
         let is_whole_call = by_group.len() == 1 && opened.created == 0;
         let ask = |wallets: Vec<NamedWallet>| async move {
             let request = Request::OpenNamed { terms, wallets: wallets.clone() };
-            (ask_patiently(lanes, None, request).await, wallets)
+            (ask_patiently(&caller.meters.lanes, Some(caller), request).await, wallets)
         };
         let mut replies = stream::iter(by_group).map(ask).buffer_unordered(REQUESTS_AT_ONCE);
         let mut is_disk_full = false;

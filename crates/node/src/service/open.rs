@@ -1,7 +1,5 @@
 //! Opens up to a million wallets in one call, as many small requests of one group each.
 
-use std::sync::Arc;
-
 use futures_util::{StreamExt, stream};
 use meridian_api::{BadRequest, OPEN_WALLETS_PER_CALL_MAX, pb, status_of};
 use meridian_model::limits::Limit;
@@ -11,9 +9,8 @@ use tonic::Status;
 
 use super::ledger::failure;
 use super::long::ask_patiently;
+use super::meters::Caller;
 use super::snapshot::pick;
-use crate::lane::Lanes;
-use crate::port::Place;
 
 /// Keeps every leader busy, while a lane's share is still only a few milliseconds of work.
 const WALLETS_UNDER_WAY: usize = 128 << 10;
@@ -26,11 +23,11 @@ const WALLET_BYTES: usize = 24;
 static SORTING: Mutex<()> = Mutex::const_new(());
 
 pub async fn open_wallets(
-    lanes: &Lanes,
-    place: &Arc<Place>,
+    caller: &Caller,
     sharding: Sharding,
     call: pb::OpenWalletsRequest,
 ) -> Result<pb::OpenWalletsReply, Status> {
+    let (lanes, place) = (&*caller.meters.lanes, &caller.place);
     // A few bytes can name a million wallets. A call that names more is invalid, and takes nothing.
     let count = Some(call.count()).filter(|&count| count <= OPEN_WALLETS_PER_CALL_MAX as u128);
     let bytes = WALLET_BYTES * count.unwrap_or(0) as usize;
@@ -38,13 +35,18 @@ pub async fn open_wallets(
         place.refuse(Limit::ConnectionMemory, 1);
         return Err(status_of(Refusal::OverLimit(Limit::ConnectionMemory)));
     }
-    // Sorting a million wallets here would hold up this thread's transfers. It goes on if the call
-    // is cancelled, and so must the charge.
     let charge = place.charge(bytes);
-    let turn = SORTING.lock().await;
-    let split = tokio::task::spawn_blocking(move || (split(sharding, call), charge, turn));
-    let (split, _charge, turn) = split.await.expect("splitting does not panic");
-    drop(turn);
+    let (split, _charge) = if count.is_some_and(|it| it <= OPEN_WALLETS_MAX as u128) {
+        (split(sharding, call), charge)
+    } else {
+        // Sorting a million wallets here would hold up this thread's transfers. It goes on if the call
+        // is cancelled, and so must the charge.
+        let _first_of_token = caller.permit.share.sorting.lock().await;
+        let turn = SORTING.lock().await;
+        let split = tokio::task::spawn_blocking(move || (split(sharding, call), charge, turn));
+        let (split, charge, _turn) = split.await.expect("splitting does not panic");
+        (split, charge)
+    };
     let (wallets, requests) = split?;
     if requests.is_empty() {
         // It has read nothing, so no group need confirm its timestamp.
@@ -54,7 +56,7 @@ pub async fn open_wallets(
     }
     let count = requests.len();
     let at_once = (WALLETS_UNDER_WAY * count / wallets).min(REQUESTS_UNDER_WAY_MAX);
-    let replies = stream::iter(requests).map(|request| ask_patiently(lanes, None, request));
+    let replies = stream::iter(requests).map(|request| ask_patiently(lanes, Some(caller), request));
     let mut replies = replies.buffer_unordered(at_once);
     let (mut opened, mut is_disk_full) = (pb::OpenWalletsReply::default(), false);
     while let Some(reply) = replies.next().await {

@@ -328,6 +328,10 @@ pub trait Book {
     fn amendments(&self, slot: Slot) -> Amendments;
     /// Whether the held money and the terms of these wallets are undamaged in memory.
     fn is_index_intact(&self, slots: Range<Slot>) -> bool;
+    /// See [`TallyIndex::check_step`](super::TallyIndex::check_step).
+    fn check_index_step(&self, slots: Range<Slot>) -> Option<bool>;
+    /// See [`TallyIndex::extra_check_steps`](super::TallyIndex::extra_check_steps).
+    fn extra_check_steps(&self) -> usize;
 
     /// Called once for an identity.
     fn decide_packed(&mut self, decision: &PackedDecision);

@@ -361,8 +361,10 @@ pub enum Effect {
     Send {
         to: Endpoint,
         frame: Vec<u8>,
-        /// It should go at once and by the shortest way. Others may wait for company, or be relayed.
+        /// It should go by the shortest way. Others may be relayed.
         direct: bool,
+        /// It should not wait out its link's [gap](crate::batching::Period::link_gap).
+        hurries: bool,
         ride: Ride,
     },
     Persist(LogBatch),

@@ -1,6 +1,8 @@
 //! The part of a book's tallies that a payment needs, and which therefore stays in memory: what is held of
 //! each wallet, and the terms that have changed. Wallets that have neither take no room.
 
+mod checking;
+
 use std::cell::Cell;
 use std::ops::Range;
 
@@ -9,6 +11,7 @@ use meridian_time::{Span, Timestamp};
 
 use super::checked::{CheckedMap, CheckedSums, Parity, map_row_bytes, sums_row_bytes};
 use super::{Account, HoldSums, Slot, Tally, TallyKey, tally_digest};
+use checking::PartialSums;
 
 /// So many reservations are looked over for each one that is added, and dropped if they have expired.
 const SWEPT_PER_WRITE: usize = 4;
@@ -141,6 +144,7 @@ struct Part {
     holds: usize,
     /// Of the reservations and `amended`, kept from the changes that are made to them.
     digest: u64,
+    checked: Cell<PartialSums>,
 }
 
 #[derive(Default)]
@@ -303,11 +307,6 @@ impl TallyIndex {
         amendments.unwrap_or_default()
     }
 
-    /// Whether these wallets are in memory as they were put there.
-    pub fn is_intact(&self, slots: Range<Slot>) -> bool {
-        self.parts_of(slots).all(Part::is_intact)
-    }
-
     fn parts_of(&self, slots: Range<Slot>) -> impl Iterator<Item = &Part> {
         let parts = self.parts.iter().take((slots.end as usize).div_ceil(PART_WALLETS));
         parts.skip(slots.start as usize / PART_WALLETS)
@@ -354,8 +353,10 @@ impl Part {
             };
         } else if held.is_lone() {
             self.reserved.add((slot, held.until), held.amount);
+            self.note_for_check((slot, held.until), held.amount, held.amount);
             held.from = Timestamp::ZERO;
         }
+        self.note_for_check((slot, expiry), amount, if expiry >= held.from { amount } else { 0 });
         if expiry >= held.from {
             (held.until, held.amount) = (held.until.min(expiry), held.amount.wrapping_add(amount));
         }
@@ -395,37 +396,17 @@ impl Part {
     #[inline(never)]
     fn moved_to(&self, at: Timestamp, slot: Slot, Held { from, amount, .. }: Held) -> Held {
         let between = self.reservations(slot, from.min(at)).take_while(|it| it.0 < from.max(at));
-        let change = if at < from { i64::wrapping_add } else { i64::wrapping_sub };
+        let changes = between.map(|(expiry, amount)| {
+            let change = if at < from { amount } else { amount.wrapping_neg() };
+            self.note_for_check((slot, expiry), 0, change);
+            change
+        });
         let until = self.reservations(slot, at).next().map_or(Timestamp::MAX, |it| it.0);
         Held {
             from: at.min(Held::LONE - Span::NANOSECOND),
             until,
-            amount: between.map(|it| it.1).fold(amount, change),
+            amount: changes.fold(amount, i64::wrapping_add),
         }
-    }
-
-    fn is_intact(&self) -> bool {
-        let amended = self.amended.iter().map(|(slot, it)| it.digest(slot));
-        let mut digest = amended.fold(0, u64::wrapping_add);
-        let mut unexplained = 0i64;
-        for (slot, held @ Held { until, amount, .. }) in self.held.iter() {
-            match held.is_lone() {
-                true => digest = digest.wrapping_add(reservation_digest(slot, until, amount)),
-                false => unexplained = unexplained.wrapping_add(amount),
-            }
-        }
-        for ((slot, expiry), amount) in self.reserved.after(None) {
-            digest = digest.wrapping_add(reservation_digest(slot, expiry, amount));
-            match self.held.get(slot) {
-                Some(held) if held.is_lone() => return false,
-                Some(held) if expiry < held.from => {}
-                Some(held) if expiry >= held.until => {
-                    unexplained = unexplained.wrapping_sub(amount)
-                }
-                _ => return false,
-            }
-        }
-        (digest, unexplained) == (self.digest, 0)
     }
 }
 

@@ -600,6 +600,14 @@ impl Message {
         }
     }
 
+    /// Whether its link is written to at once, however lately it was. A front's rounds come from everywhere and at any time.
+    #[inline]
+    pub fn hurries(&self) -> bool {
+        use {ReadRound::Front, ReplicaMessage::TermConfirmed};
+        self.is_urgent()
+            && !matches!(self, Self::Replica { message: TermConfirmed { round: Front(_), .. }, .. })
+    }
+
     /// Replicas and witnesses are few and every request waits on them, so they get the direct link.
     /// The rest may go to any node.
     #[inline]

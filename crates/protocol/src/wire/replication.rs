@@ -33,6 +33,8 @@ pub struct Members {
     pub changed_at: u64,
     /// That entry's term.
     pub changed_in: u64,
+    /// And its [`Checksum`], or 0 if it has none or was applied under format 28 or earlier.
+    pub checksum: u64,
     pub voters: Vec<ReplicaId>,
     pub learners: Vec<ReplicaId>,
     /// The replicas that were ever written off, and how the group went on without each.
@@ -48,14 +50,19 @@ pub struct Members {
 
 /// The count is saved as the highest byte of the epoch, which no epoch reaches. So earlier releases' checkpoints have 0.
 const COUNT_SHIFT: u32 = 24;
+/// The highest bit of that byte says that a checksum follows.
+const HAS_CHECKSUM: u32 = 1 << 31;
 
 impl BorshSerialize for Members {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         let Self { changed_at, changed_in, voters, learners, written_off, stand_ins, left, .. } =
             self;
-        let last = self.epoch | u32::from(self.count) << COUNT_SHIFT;
+        let checksum = Some(self.checksum).filter(|&it| it != 0);
+        let flag = checksum.map_or(0, |_| HAS_CHECKSUM);
+        let last = self.epoch | u32::from(self.count) << COUNT_SHIFT | flag;
         (changed_at, changed_in, voters, learners, written_off, stand_ins, left, last)
-            .serialize(writer)
+            .serialize(writer)?;
+        checksum.map_or(Ok(()), |it| it.serialize(writer))
     }
 }
 
@@ -71,10 +78,13 @@ impl BorshDeserialize for Members {
             _,
             u32,
         ) = BorshDeserialize::deserialize_reader(reader)?;
+        let checksum = if last & HAS_CHECKSUM == 0 { 0 } else { u64::deserialize_reader(reader)? };
+        let last = last & !HAS_CHECKSUM;
         let (epoch, count) = (last % (1 << COUNT_SHIFT), (last >> COUNT_SHIFT) as u8);
         Ok(Self {
             changed_at,
             changed_in,
+            checksum,
             voters,
             learners,
             written_off,
@@ -238,6 +248,8 @@ pub enum CopyState {
     Damaged,
     /// It began blank, and may lack some of what it had acknowledged before that.
     Refilling,
+    /// It has yet to rejoin, and its masters say that its disk is old, or have yet to say.
+    Old,
 }
 
 /// The answer from a node with no replica or a blank one. Its fields are as in a [`Report`].

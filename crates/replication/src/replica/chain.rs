@@ -15,7 +15,7 @@
 //! term, so replicas agree on it wherever they stood at the migration. `models/chain.pml` has the argument.
 
 use meridian_protocol::ports::Safeguard;
-use meridian_protocol::wire::{Checksum, LogEnd, ReplicaMessage};
+use meridian_protocol::wire::{Checksum, LogEnd, Members, ReplicaMessage};
 use raft::eraftpb::{Entry, Message, MessageType};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -135,12 +135,15 @@ impl Replica {
         }
     }
 
-    /// Whether our entry at this place can be the change of members that a peer has there. A write-off's is the first
-    /// of its term.
-    pub(super) fn may_be_change(&self, LogEnd { term, index }: LogEnd) -> bool {
-        let log = &self.raft.raft.raft_log;
+    /// Whether we have yet to commit the change that gave a peer these members. Without a checksum, our entry there
+    /// must at least be a change. A write-off's is the first of its term.
+    pub(super) fn has_uncommitted(&self, members: &Members) -> bool {
+        let (log, value) = (&self.raft.raft.raft_log, members.checksum);
+        let (term, index) = (members.changed_in, members.changed_at);
         index > log.committed
             && log.match_term(index, term)
+            && (value == UNCHAINED
+                || !self.differs_from(Checksum { entry: LogEnd { term, index }, value }))
             && (!log.match_term(index - 1, term)
                 || !self.changes_between(index - 1, index).is_empty())
     }

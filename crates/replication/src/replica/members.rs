@@ -115,6 +115,7 @@ impl Replica {
         let (kind, replica) = (change.change_type, ReplicaId(change.node_id));
         let (quorums, members) = (self.quorums(), &mut self.members);
         (members.changed_at, members.changed_in) = (entry.index, entry.term);
+        members.checksum = super::chain::checksum_of(entry);
         members.voters.retain(|&voter| voter != replica);
         members.learners.retain(|&learner| learner != replica);
         match kind {

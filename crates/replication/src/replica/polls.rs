@@ -191,6 +191,7 @@ impl Replica {
             copy: match () {
                 () if self.has_withdrawn() => CopyState::Damaged,
                 () if self.is_refilling() => CopyState::Refilling,
+                () if self.is_suspected_old(lane) => CopyState::Old,
                 () => CopyState::Sound,
             },
             wanted: self.wanted_nodes(lane).to_vec(),
@@ -234,7 +235,7 @@ impl Replica {
         }
         // The leader that committed a change may be gone, and the voters that it needed before too.
         let Members { changed_at, changed_in, .. } = report.members;
-        if !self.leads() && self.may_be_change(LogEnd { term: changed_in, index: changed_at }) {
+        if !self.leads() && self.has_uncommitted(&report.members) {
             let raft = &mut self.raft.raft;
             // A commit comes with its term, or a leader from before it could seem to overrule it.
             if raft.raft_log.maybe_commit(changed_at, changed_in) && report.term > raft.term {

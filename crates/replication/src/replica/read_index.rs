@@ -41,7 +41,7 @@ pub struct ReadIndex {
 struct FrontAnswers {
     since: Monotonic,
     /// Each with the index at which its log ended.
-    followers: Vec<(ReplicaId, u64)>,
+    followers: Few<(ReplicaId, u64)>,
 }
 
 /// A front's round that a majority has answered.
@@ -194,7 +194,7 @@ impl Replica {
         answer: (ReplicaId, u64),
         round: FrontRound,
     ) -> Option<ConfirmedRound> {
-        let first = || FrontAnswers { since: now, followers: vec![] };
+        let first = || FrontAnswers { since: now, followers: Few::default() };
         let mut answers = self.read_index.of_fronts.remove(&round).unwrap_or_else(first);
         answers.followers.push(answer);
         let has_answered = |voter| answers.followers.iter().any(|it| it.0 == voter);

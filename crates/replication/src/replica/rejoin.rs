@@ -81,6 +81,11 @@ impl Replica {
         quorums.outdated_if(!self.placement(lane).keeps_count(logged, quorums.wanted()))
     }
 
+    /// See [`CopyState::Old`]. A host's signal does not count, since some give one at every power-on.
+    pub(super) fn is_suspected_old(&self, lane: View) -> bool {
+        !self.has_rejoined() && lane.turn.rollback_evidence.may_be_rewound
+    }
+
     /// On what the peers have answered since our start. `None` once we have rejoined.
     fn verdict(&self, lane: View) -> Option<Verdict> {
         let (rejoin, now) = (self.state.heard()?, lane.turn.now);
@@ -99,9 +104,12 @@ impl Replica {
             unheard_homes: self.unheard_beside_an_old_disk(lane).collect(),
             may_lack_the_newest_file: lane.replication.may_lack_the_newest_file(lane.turn),
         };
+        let old = self.voters_reports().filter(|it| it.copy == CopyState::Old);
+        let own = self.is_suspected_old(lane).then_some(self.id);
         Some(verdict::judge(&Evidence {
             quorums: self.quorums_for_a_start(lane),
             voters,
+            old: old.map(|it| it.from).chain(own).map(ReplicaId::node).collect(),
             unsearched: if self.is_searching(lane) { self.unsearched(lane) } else { vec![] },
             census: self.needs_census(lane).then(census),
             has_heard_the_living: now - self.started_at >= timing::QUORUM,
@@ -134,7 +142,8 @@ impl Replica {
         let word_of = |voter: ReplicaId| match rejoin.reports.iter().find(|it| it.from == voter) {
             _ if voter.node() == self.id.node() => Word::Own { is_refilling: self.is_refilling() },
             Some(it) if self.expects(lane, &it.wanted) => {
-                Word::Log { end: it.log, is_known_bad: it.copy != CopyState::Sound }
+                let is_known_bad = matches!(it.copy, CopyState::Damaged | CopyState::Refilling);
+                Word::Log { end: it.log, is_known_bad }
             }
             _ => Word::Missing,
         };

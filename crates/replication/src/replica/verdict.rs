@@ -1,7 +1,8 @@
 //! Whether what a start has heard from its peers ends its recovery. `rejoin` gathers the evidence.
 //!
 //! An odd group's start needs everyone. An even group's needs a quorum of the voters, itself included. That shares two
-//! replicas with the quorum of any commit or election, and only one of them can be on an old disk.
+//! replicas with the quorum of any commit or election, and only one of them can be on an old disk unnoticed.
+//! For each further disk that is known to be bad, it needs one more voter, up to all: see `models/old_disks.pml`.
 
 use meridian_model::{NodeId, Quorums};
 use meridian_protocol::wire::LogEnd;
@@ -25,6 +26,8 @@ pub struct Evidence {
     pub quorums: Quorums,
     /// The newest that we know of.
     pub voters: Vec<(NodeId, Word)>,
+    /// The nodes, ours included, whose masters do not vouch for their disks.
+    pub old: Vec<NodeId>,
     /// The nodes that the search has yet to hear, if it needs one.
     pub unsearched: Vec<NodeId>,
     /// If it needs a census.
@@ -99,6 +102,19 @@ pub fn missing_max(quorums: Quorums, voters: usize) -> usize {
     quorums.unheard_max(voters).min(voters.saturating_sub(quorums.size(voters)))
 }
 
+/// How many of the voters whose word counts are bad or old, beyond the one that an even group bears.
+fn surplus_of_old_disks(evidence: &Evidence, missing: &[NodeId]) -> usize {
+    let is_bad = |&&(node, word): &&(NodeId, Word)| {
+        evidence.old.contains(&node)
+            || matches!(
+                word,
+                Word::Own { is_refilling: true } | Word::Log { is_known_bad: true, .. }
+            )
+    };
+    let counted = evidence.voters.iter().filter(|it| !missing.contains(&it.0));
+    counted.filter(is_bad).count().saturating_sub(1)
+}
+
 fn union(lists: [&[NodeId]; 2]) -> Vec<NodeId> {
     let mut nodes = lists.concat();
     nodes.sort_unstable();
@@ -109,8 +125,10 @@ fn union(lists: [&[NodeId]; 2]) -> Vec<NodeId> {
 pub fn judge(evidence: &Evidence) -> Verdict {
     let Evidence { quorums, voters, unsearched, census, .. } = evidence;
     let missing = missing(*quorums, voters);
-    let (missing_max, unheard_max) =
-        (missing_max(*quorums, voters.len()), quorums.unheard_max(voters.len()));
+    let surplus = surplus_of_old_disks(evidence, &missing);
+    let [missing_max, unheard_max] =
+        [missing_max(*quorums, voters.len()), quorums.unheard_max(voters.len())]
+            .map(|it| it.saturating_sub(surplus));
     let mut unheard = union([&missing, unsearched]);
     if missing.len() > missing_max || unheard.len() > unheard_max {
         return Verdict::Wait(Reason::Replicas(unheard));
@@ -128,7 +146,7 @@ pub fn judge(evidence: &Evidence) -> Verdict {
     if voters.is_empty() {
         return Verdict::Wait(Reason::Voters);
     }
-    // A second old disk is beyond the assumptions, and still loses nothing while all voters are up.
+    // A second old disk that goes unnoticed is beyond the assumptions, and still loses nothing while all voters are up.
     if !evidence.has_listened || !unheard.is_empty() && !evidence.has_heard_the_living {
         return Verdict::Wait(Reason::Time);
     }

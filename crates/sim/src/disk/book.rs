@@ -405,6 +405,14 @@ impl Book for MemoryBook {
         self.0.lock().index.is_intact(slots)
     }
 
+    fn check_index_step(&self, slots: Range<Slot>) -> Option<bool> {
+        self.0.lock().index.check_step(slots)
+    }
+
+    fn extra_check_steps(&self) -> usize {
+        self.0.lock().index.extra_check_steps()
+    }
+
     fn tallies(
         &self,
         range: &TallyRange,

@@ -254,6 +254,15 @@ impl Book for NodeBook {
         self.ask("an intact index:", |it| it.is_index_intact(slots.clone()))
     }
 
+    fn check_index_step(&self, slots: Range<Slot>) -> Option<bool> {
+        // The two may have forgotten different reservations, and so need different numbers of steps.
+        self.model.check_index_step(slots.clone()).map(|it| it && self.is_index_intact(slots))
+    }
+
+    fn extra_check_steps(&self) -> usize {
+        self.model.extra_check_steps()
+    }
+
     fn tallies(
         &self,
         range: &TallyRange,

@@ -26,11 +26,15 @@ pub struct LoadRun {
     pub slow_client: i64,
     /// Times in which the nodes' work takes so many times as long.
     pub hiccups: Vec<Surge>,
+    /// Set it to count what a real node would do. Otherwise some lanes take the slow paths at random, as in any
+    /// other simulation. The report's counters then have the messages too, as `sent_` and their kind.
+    pub is_measured: bool,
 }
 
 impl LoadRun {
     pub fn new(shape: Shape, config: Config, seed: u64) -> Self {
-        Self { shape, config, seed, faults: Vec::new(), slow_client: 100, hiccups: Vec::new() }
+        let (faults, hiccups) = (Vec::new(), Vec::new());
+        Self { shape, config, seed, faults, slow_client: 100, hiccups, is_measured: false }
     }
 
     /// Cuts a region's nodes off from the others. Its clients still reach both sides.
@@ -46,6 +50,7 @@ impl LoadRun {
         let Self { shape, config, seed, .. } = &self;
         let mut world = World::new(*shape, *seed, Options::default());
         world.keeps_books_resident = true;
+        world.is_measured = self.is_measured;
         open_wallets(&mut world, config)?;
         let start = world.now() + LEAD_IN;
         let is_regional = shape.hardware.is_some_and(|it| it.nodes_per_host < shape.nodes);

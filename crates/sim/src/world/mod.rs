@@ -143,6 +143,8 @@ pub struct World {
     pub(crate) stops_at_moments: bool,
     /// Whether reads are spared the waits for the disk that a book makes up.
     pub(crate) keeps_books_resident: bool,
+    /// Whether it is timed: no lane then unpacks at random, and messages are counted by kind.
+    pub(crate) is_measured: bool,
     pub(crate) moments: VecDeque<Moment>,
     /// By group.
     pub(crate) logs: Vec<GroupLog>,
@@ -219,6 +221,7 @@ impl World {
             spite: 0,
             stops_at_moments: false,
             keeps_books_resident: false,
+            is_measured: false,
             moments: VecDeque::new(),
             logs: (0..shape.groups).map(|_| GroupLog::default()).collect(),
             has_rewound_majority: false,

@@ -174,7 +174,7 @@ impl World {
             let tails = Tails::of(&own);
             let unpacking = [0, 0, 10, 50][config.seed as usize % 4];
             let mut engine = Engine::new(config, disk.clone(), own);
-            engine.unpack_at_random(unpacking);
+            engine.unpack_at_random(if self.is_measured { 0 } else { unpacking });
             engine.recall_past(past);
             nonces.iter().filter(|it| it.0.0 == lane).for_each(|it| engine.restore_nonces(*it.1));
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
@@ -358,11 +358,11 @@ impl World {
         match effect {
             Effect::Reply { ticket, reply } => self.take_reply(me, ticket as usize, reply),
             Effect::Replies(_) => unreachable!("they are carried out one by one"),
-            Effect::Send { to, frame, direct, .. } => {
+            Effect::Send { to, frame, direct, hurries, .. } => {
                 if direct {
                     self.direct_links.insert((me.node.min(to.node), me.node.max(to.node)));
                 }
-                self.send(me, to, frame, direct)
+                self.send(me, to, frame, (direct, hurries))
             }
             Effect::Persist(batch) => self.persist(me, batch),
             Effect::Keep(it) => _ = self.process(me.node).nonces.insert((me.lane, it.peer), it),
@@ -394,9 +394,15 @@ impl World {
         }
     }
 
-    fn send(&mut self, from: Endpoint, to: Endpoint, frame: Vec<u8>, direct: bool) {
+    fn send(&mut self, from: Endpoint, to: Endpoint, frame: Vec<u8>, way: (bool, bool)) {
         (self.now, to, &frame).hash(&mut self.digest);
         self.narrate_frame(from, to, &frame);
+        if self.is_measured {
+            meridian_engine::probe::kinds_in_frame(&frame).for_each(|kind| self.count(kind));
+            if from.node != to.node {
+                self.count("frames between nodes");
+            }
+        }
         if from.node != to.node {
             let traffic = &mut self.traffic[usize::from(from.node)];
             traffic.frames += 1;
@@ -409,7 +415,7 @@ impl World {
             return;
         }
         if self.shape.hardware.is_some() && from.node != to.node {
-            return self.hand_to_peers((from, to), frame, direct);
+            return self.hand_to_peers((from, to), frame, way);
         }
         let leaves = self.nodes[usize::from(from.node)].core.pass(self.now, frame.len());
         let delay = (leaves - self.now) + self.delay_between(from.node, to.node);

@@ -1,7 +1,7 @@
 //! All of a group's disks are put back from copies. Nothing in that group shows it, but the others know more.
 
 use meridian_model::{Endpoint, Failure, GroupId, Reply, Verdict, WalletId};
-use meridian_sim::{Cut, Fault, Loss};
+use meridian_sim::{Cut, Fault, Loss, Violation};
 use meridian_time::Span;
 
 use crate::story::{Ending, SECOND, Story};
@@ -85,6 +85,35 @@ fn groups_that_were_resumed_notice_the_next_loss() -> Ending {
         assert_eq!(peers(&story), [None; 3]);
     }
     Ok(())
+}
+
+/// Group 1 is put back to before two payments, while the payer's group waits for a write-off that keeps both.
+fn put_back_beside_a_write_off(is_put_back: bool) -> Result<Story, Violation> {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+    back_up(&mut story, 1)?;
+    assert!(story.pays(&[(alice, -9), (bob, 9)]));
+    story.wait(SECOND * 3)?;
+    assert!(story.pays(&[(alice, -9), (bob, 9)]));
+    story.wait(SECOND * 5)?;
+    let [lost @ .., _] = story.nodes(0);
+    story.stop(&lost);
+    match is_put_back {
+        true => put_back(&mut story, 1)?,
+        false => story.wait(SECOND * 3)?,
+    }
+    story.write_off(&lost)?;
+    story.wait(SECOND * 15)?;
+    assert_eq!(story.balances(&[alice, bob]), [82, if is_put_back { 0 } else { 18 }]);
+    Ok(story)
+}
+
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn known_bug_a_write_off_hides_that_another_group_was_put_back() {
+    assert_eq!(peers(&put_back_beside_a_write_off(false).unwrap()), [None; 3]);
+    let story = put_back_beside_a_write_off(true).unwrap();
+    assert_eq!(peers(&story)[1], Some(0), "the loss goes unnoticed");
 }
 
 /// A power cut, after which the group has a new term.

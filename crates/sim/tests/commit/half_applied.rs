@@ -1,9 +1,11 @@
 //! Two of the owner's three disks are lost, and with them all that its group knew of some transfers.
 
 use meridian_engine::Limits;
-use meridian_model::{Failure, Found, Reply, Request, Verdict, WalletId};
+use meridian_model::{
+    Endpoint, Failure, Found, Position, Reply, Request, Rows, Scan, Verdict, WalletId, feed,
+};
 use meridian_sim::{ArchiveFault, CallId, Fault, Shape, Violation};
-use meridian_time::Span;
+use meridian_time::{Span, Timestamp};
 
 use crate::story::{Ending, MOMENT, SECOND, Story};
 
@@ -369,5 +371,39 @@ fn a_deposed_leaders_decline_is_not_told_before_the_payees_group_has_answered() 
     story.start_all(&[]);
     story.wait(SECOND * 10)?;
     assert_eq!(story.repeat(paid), story.half_applied(paid));
+    Ok(())
+}
+
+/// A consumer of the feed would take "declined" for leave to pay again.
+#[test]
+fn a_deposed_leaders_decline_of_a_paid_transfer_is_never_in_the_feed() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([payer, payee], paid) = confirm_behind_a_decline(&mut story)?;
+    let [survivor, lost @ ..] = story.nodes(0);
+    let (at, after) = (story.world.now(), Position::end_of(Timestamp::ZERO));
+    let page = |at| Request::Scan { group: 0, at, scan: Scan::Feed { after }, limit: 100 };
+    let decided = |reply: Reply| {
+        let Reply::Page(page) = reply else { return None };
+        let Rows::Feed(rows) = page.rows else { panic!("{page:?}") };
+        let all = rows.events.iter().filter(|it| matches!(it.kind, feed::Kind::Decided { .. }));
+        Some(Vec::from_iter(all.map(|it| it.position.identity)))
+    };
+    story.begin_write_off(&lost, "write_offs")?;
+    story.stop(&story.nodes(1));
+    let mut calls = vec![];
+    for _ in 0..400 {
+        calls.extend(story.world.ask(Endpoint { node: survivor, lane: 0 }, page(at)));
+        story.wait(MOMENT * 4)?;
+    }
+    for call in calls {
+        assert!(decided(story.reply(call)).is_none_or(|it| it.is_empty()), "it is declined");
+    }
+    story.start_all(&[]);
+    story.wait(SECOND * 15)?;
+    assert_eq!(story.repeat(paid), story.half_applied(paid));
+    let later = story.send(&[(payer, -1), (payee, 1)]);
+    assert_ne!(story.verdict(later), Verdict::Confirmed);
+    let whole = story.ask(0, page(story.world.now()));
+    assert_eq!(decided(story.reply(whole)), Some(vec![story.identity(later)]));
     Ok(())
 }

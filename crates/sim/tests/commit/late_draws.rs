@@ -158,7 +158,6 @@ fn a_late_note_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
 }
 
 #[test]
-#[should_panic(expected = "the refund does not count once")]
-fn known_bug_a_late_note_of_release_0_4_counts_twice() {
-    draw_before_reconciling(true).unwrap();
+fn a_late_note_of_release_0_4_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
+    draw_before_reconciling(true)
 }

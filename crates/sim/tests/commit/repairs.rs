@@ -224,6 +224,31 @@ fn a_transfer_whose_leg_an_old_release_lost_is_no_longer_called_confirmed() -> E
     Ok(())
 }
 
+/// The payer's group cannot begin its review, since it is down at first.
+#[test]
+fn a_transfer_whose_leg_an_old_release_lost_is_not_called_confirmed_before_the_review() -> Ending {
+    let mut it = old_shop()?;
+    let [elsewhere] = it.story.open(2, [1]);
+    let apart = it.confirms(pay(&[(elsewhere, -1), (it.shop, 1)]));
+    let kept = it.confirms(pay(&it.legs(1)));
+    let lost = it.lose(PAYERS, |it| it.confirms(pay(&it.legs(1))))?;
+    restart(&mut it.story)?;
+    it.story.stop(&it.story.nodes(PAYERS));
+    it.story.wait(SECOND * 5)?;
+    assert_eq!(it.story.status(0).half_applied, 0, "the review has come first");
+    let (identity, [_, follower, _]) = (it.story.identity(lost), it.story.nodes(SHOPS));
+    let aside = Endpoint { node: follower, lane: 0 };
+    let aside = it.story.world.ask(aside, Request::Lookup(identity)).unwrap();
+    for reply in [it.story.repeat(lost), it.story.look_up(lost), it.story.reply(aside)] {
+        assert!(matches!(reply, Reply::Failed(_)), "{reply:?}");
+    }
+    assert!(is_called_whole(&mut it.story, apart));
+    it.story.start_all(&[]);
+    await_leaders(&mut it.story)?;
+    assert_eq!([kept, lost].map(|call| is_called_whole(&mut it.story, call)), [true, false]);
+    Ok(())
+}
+
 #[test]
 fn a_leg_that_an_old_release_posted_late_is_searched_for_once() -> Ending {
     let mut late = 0;

@@ -4,3 +4,4 @@ mod cut_links;
 mod far_regions;
 mod hubs;
 mod low_bandwidth;
+mod packets;

@@ -30,6 +30,43 @@ fn a_load_replays_exactly_and_queues_where_work_is_dear() {
     assert!(cheap.confirmed_per_s > 4_500.0 && dear.confirmed_per_s < 3_500.0, "{cheap}\n{dear}");
 }
 
+#[test]
+fn a_measured_load_unpacks_nothing_at_random() {
+    let shape =
+        Shape { lanes: 4, groups: 12, hardware: Some(Hardware::default()), ..Shape::default() };
+    let config = Config::new(Load::Workload(Mix::new(Workload::Uniform, 50_000, 5_000.0, 0.5)));
+    let report = run(LoadRun { is_measured: true, ..LoadRun::new(shape, config, 1) });
+    let counters = &report.servers.counters_per_s;
+    assert!(counters["unpacked"] < 25.0 && counters["sent_transfer_credits"] > 0.0, "{counters:?}");
+}
+
+/// The main job's shape, in small. Each figure is for one read.
+#[test]
+fn reads_across_regions_ask_each_group_once_and_seldom_move_up_or_try_again() {
+    let costs = Costs { message: Span::from_micros(20), ..Costs::default() };
+    let shape = Shape {
+        regions: 3,
+        nodes: 6,
+        groups: 24,
+        lanes: 4,
+        real_store: false,
+        lan_delay: Span::from_millis(1),
+        wan_delay: Span::from_millis(30),
+        hardware: Some(Hardware { cores: 6, costs, ..Hardware::default() }),
+        ..Shape::default()
+    };
+    let config = Config { warmup: Duration::from_secs(1), ..peak(60_000.0, 0.3) };
+    let report = run(LoadRun { is_measured: true, ..LoadRun::new(shape, config, 1) });
+    let counters = &report.servers.counters_per_s;
+    let [questions, moved_up, retried, blocked] =
+        ["sent_read_question", "reads_moved_up", "reads_retried", "reads_blocked"]
+            .map(|name| counters[name] / counters["reads"]);
+    assert!(
+        questions < 0.29 && moved_up < 0.08 && retried < 2.0 * blocked,
+        "{questions} {moved_up} {retried} {blocked}"
+    );
+}
+
 /// A cut sends a client to three times as many nodes. One that wrote to them all while it read only
 /// so many answers missed every request from then on. Its host is slow and the network uneven, so that
 /// 48 nodes show what took 600. At 30 it did not collapse.

@@ -4,4 +4,5 @@ mod bench;
 mod contention;
 mod overload;
 mod real_clients;
+mod recovery;
 mod wide_transfers;

@@ -210,6 +210,46 @@ fn two_old_disks_lose_nothing_if_all_voters_come_back_together() -> Ending {
     story.end_unaided()
 }
 
+/// A, B, C and D confirm a transfer. A and B then die, and C and D come back without it, `later` after their backups.
+fn forget_on_two_of_six(later: Span, losses: [Loss; 2]) -> Result<Story, Violation> {
+    let mut story = begin(Shape { replicas: 6, ..four(9) })?;
+    let [a, b, c, d, e, f] = story.nodes();
+    story.part(&[e, f], &Vec::from_iter(story.world.node_ids()));
+    story.wait(secs(3))?;
+    for node in [c, d] {
+        story.then(Fault::BackUp { node });
+        story.then(Fault::SlowTime { node, lag: secs(1), length: secs(1) });
+    }
+    assert!(story.pay(a, 2, secs(1))?);
+    story.wait(later)?;
+    [a, b].into_iter().for_each(|node| story.stop(node));
+    [c, d].into_iter().zip(losses).for_each(|(node, loss)| story.restart(node, loss));
+    story.then(Fault::Mend);
+    story.wait(secs(20))?;
+    Ok(story)
+}
+
+/// They are a minority, and their masters have heard from later states of both.
+#[test]
+fn two_old_disks_of_six_wait_for_a_voter_that_has_the_transfer() -> Ending {
+    for losses in [[Loss::SinceBackup; 2], [Loss::SinceBackup, Loss::Everything]] {
+        let mut story = forget_on_two_of_six(secs(2), losses)?;
+        let [a, .., f] = story.nodes::<6>();
+        assert_eq!(story.world.leader_of(0), None, "{losses:?}");
+        story.start(a);
+        assert!(story.spends_what_was_paid(f)?, "{losses:?} {:?}", story.world.unsettled());
+        story.end_unaided()?;
+    }
+    Ok(())
+}
+
+/// No master has heard from either since its backup. To all who answer, two nodes have rebooted beside two dead ones.
+#[test]
+#[should_panic(expected = "check: OneLog")]
+fn known_bug_two_disks_of_six_that_are_put_back_by_a_moment_lose_a_transfer() {
+    forget_on_two_of_six(Span::ZERO, [Loss::SinceBackup; 2]).unwrap();
+}
+
 #[test]
 fn the_rest_go_on_if_the_voter_with_the_longest_log_reports_and_then_dies() -> Ending {
     let mut story = begin(four(4))?;

@@ -2,17 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use meridian_engine::PackedDecision;
-use meridian_model::limits::journal_rows;
-use meridian_model::packing::Unpacker;
-use meridian_model::{LEGS_MAX, Position};
+use meridian_model::Position;
 use meridian_time::Timestamp;
 
-use crate::codec;
 use crate::memory::{Stretch, Visitor};
 
 /// The lowest `limit` rows offered in a range of positions, or the highest. The range shrinks once that many
-/// are held, which lets a source skip most of what it has. A large row counts as several.
+/// are held, which lets a source skip most of what it has.
 #[derive(Clone)]
 pub struct Firsts<T> {
     pub after: Position,
@@ -22,9 +18,7 @@ pub struct Firsts<T> {
     /// Set if it keeps the highest, which are all below this.
     before: Option<Position>,
     pub limit: usize,
-    /// Each with what it counts as, and the sum of that.
-    rows: BTreeMap<Position, (T, usize)>,
-    count: usize,
+    rows: BTreeMap<Position, T>,
 }
 
 /// All but the limit of what decides which rows are wanted.
@@ -36,20 +30,12 @@ impl<T> Firsts<T> {
     }
 
     pub fn emptied(&self) -> Self {
-        Self { rows: BTreeMap::new(), count: 0, ..*self }
+        Self { rows: BTreeMap::new(), ..*self }
     }
 
     pub fn new(after: Position, until: Timestamp, limit: usize) -> Self {
         let until = if limit == 0 { after } else { Position::end_of(until) };
-        Self {
-            after,
-            until,
-            skips_nameless: false,
-            before: None,
-            limit,
-            rows: BTreeMap::new(),
-            count: 0,
-        }
+        Self { after, until, skips_nameless: false, before: None, limit, rows: BTreeMap::new() }
     }
 
     pub fn newest((after, before): (Position, Position), until: Timestamp, limit: usize) -> Self {
@@ -81,45 +67,27 @@ impl<T> Firsts<T> {
         self.after < position && position <= self.until && Some(position) != self.before
     }
 
-    pub fn offer(&mut self, position: Position, row: T, counts_as: usize) {
+    pub fn offer(&mut self, position: Position, row: T) {
         if !self.wants(position) {
             return;
         }
-        self.count += counts_as;
-        self.count -= self.rows.insert(position, (row, counts_as)).map_or(0, |same| same.1);
+        self.rows.insert(position, row);
         if self.before.is_some() {
             if self.rows.len() > self.limit {
                 self.after = self.rows.pop_first().expect("it has too many").0;
             }
             return;
         }
-        while self.count >= self.limit
-            && let Some(last) = self.rows.last_entry()
-        {
-            if self.count - last.get().1 < self.limit {
-                self.until = *last.key();
-                break;
-            }
-            self.count -= last.remove().1;
+        if self.rows.len() > self.limit {
+            self.rows.pop_last();
+        }
+        if self.rows.len() == self.limit {
+            self.until = *self.rows.last_key_value().expect("it has just taken one").0;
         }
     }
 
     pub fn into_rows(self) -> impl DoubleEndedIterator<Item = (Position, T)> {
-        self.rows.into_iter().map(|(position, (row, _))| (position, row))
-    }
-}
-
-/// A decision as a memtable has it. Most that are offered are pushed out again, so none is decoded yet.
-pub type Encoded = Vec<u8>;
-
-impl Firsts<Encoded> {
-    pub fn offer_decision(&mut self, decision: &PackedDecision) {
-        // If the count is malformed, decoding says so later.
-        let legs = Unpacker(decision.content).leg_count();
-        let counts_as = journal_rows(legs.map_or(0, |legs| LEGS_MAX.min(legs as usize)));
-        let mut encoded = Vec::with_capacity(codec::decision_bytes_max(decision));
-        codec::put_decision(&mut encoded, decision);
-        self.offer(decision.position, encoded, counts_as);
+        self.rows.into_iter()
     }
 }
 
@@ -133,6 +101,6 @@ impl Visitor for Firsts<i64> {
     }
 
     fn posting(&mut self, position: Position, change: i64) {
-        self.offer(position, change, 1);
+        self.offer(position, change);
     }
 }

@@ -11,6 +11,7 @@ mod archiving;
 mod audits;
 mod debits;
 mod filters;
+mod first_decisions;
 mod firsts;
 mod labels;
 mod mending;
@@ -38,11 +39,12 @@ use meridian_model::{
 use meridian_time::Timestamp;
 
 use crate::cache::Patience::Wait;
-use crate::codec::{self, Opening};
+use crate::codec::Opening;
 use crate::memory::{FETCHED_AT_ONCE, Guide, Memtable, Stretch, TallySums, Visitor, Wallets};
 use crate::runs::Bookmarks;
 pub use archive_scrub::ArchiveHealth;
-pub(crate) use firsts::{Bounds, Encoded, Firsts};
+pub(crate) use first_decisions::FirstDecisions;
+pub(crate) use firsts::{Bounds, Firsts};
 pub(crate) use scrub::{SCRUB_BYTES_PER_SECOND, Scrub};
 pub(crate) use searches::Searches;
 use shelf::Edition;
@@ -352,6 +354,14 @@ impl meridian_engine::Book for Book {
         self.index.is_intact(slots)
     }
 
+    fn check_index_step(&self, slots: Range<Slot>) -> Option<bool> {
+        self.index.check_step(slots)
+    }
+
+    fn extra_check_steps(&self) -> usize {
+        self.index.extra_check_steps()
+    }
+
     fn tallies(
         &self,
         range: &TallyRange,
@@ -471,14 +481,13 @@ impl meridian_engine::Book for Book {
         until: Timestamp,
         limit: usize,
     ) -> Result<JournalPage, Unreadable> {
-        let mut firsts = Firsts::new(after, until, limit);
+        let mut firsts = FirstDecisions::new(after, until, limit);
         let past = self.past.borrow();
         self.shelf.check(past.edition.archive.journal(&mut firsts))?;
         let unsaved =
             past.memtables(&self.active).try_for_each(|it| it.decisions.journal(&mut firsts));
         self.wallets.note(unsaved).ok_or(Unreadable)?;
-        let decoded = firsts.into_rows().map(|(at, it)| Ok((at, codec::decision(at, &it)?)));
-        Ok(JournalPage::of(self.shelf.check(decoded.collect::<io::Result<Vec<_>>>())?, limit))
+        Ok(JournalPage::of(self.shelf.check(firsts.decoded())?, limit))
     }
 
     fn footprint(&self) -> Footprint {

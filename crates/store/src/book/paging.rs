@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use super::audits::WantedSums;
 use super::labels::LabelRead;
-use super::{Book, Encoded, Firsts, Past};
+use super::{Book, FirstDecisions, Firsts, Past};
 use crate::bucket::is_unavailable;
 use crate::cache::Patience::{self, CacheOnly, ReadAhead, Wait};
 use crate::runs::{Bookmarks, DebitReader, RunArchive};
@@ -37,7 +37,7 @@ pub enum Missing {
     Statement(Slot, WalletId, Firsts<i64>),
     /// With the most rows that are wanted of them all.
     Statements(Vec<(Slot, WalletId, Firsts<i64>)>, usize),
-    Journal(Firsts<Encoded>),
+    Journal(FirstDecisions),
     States(Vec<Slot>, Timestamp),
     Tallies(TallyRange, usize),
     /// A page of an audit in a book with tallies: its wallets, and the balances that it lacks.
@@ -242,11 +242,13 @@ impl Book {
             }
             Read::Page(scan, at, limit) => {
                 let missing = missing_page(scan, at, limit)?;
-                // An audit comes once in a while, and reads nothing twice.
-                if !matches!(
+                // An audit comes once in a while, and reads nothing twice. A feed reads only decisions,
+                // in order, and nearly all of those before they are saved.
+                let is_audit = matches!(
                     missing,
                     Missing::Balances(..) | Missing::Sums(_) | Missing::Statements(..)
-                ) {
+                );
+                if !is_audit && !matches!(scan, Scan::Feed { .. }) {
                     runs.note_interest();
                 }
                 Some(missing)
@@ -271,7 +273,7 @@ impl Book {
                 (!changed.is_empty()).then_some(Missing::Balances(changed, at))
             }
             Scan::Journal { after } | Scan::Feed { after } if after.timestamp <= newest => {
-                Some(Missing::Journal(Firsts::new(after, at, limit as usize)))
+                Some(Missing::Journal(FirstDecisions::new(after, at, limit as usize)))
             }
             Scan::Postings { since, from, after } if since < newest => {
                 let slots = from..self.wallets.len().min(from.saturating_add(POSTINGS_WALLETS_MAX));

@@ -16,7 +16,7 @@ use super::index::HashIndex;
 use super::parity::{Flipped, parity, parity_of_word};
 use super::postings::Link;
 use super::sorting::{Order, sort};
-use crate::book::{Encoded, Firsts};
+use crate::book::FirstDecisions;
 use crate::codec::{self, unsign};
 use crate::host::Host;
 
@@ -187,13 +187,13 @@ impl Decisions {
         (PackedDecision { content, ..decision }, padded)
     }
 
-    pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> Result<(), Flipped> {
+    pub fn journal(&self, firsts: &mut FirstDecisions) -> Result<(), Flipped> {
         for (zone, &(oldest, newest)) in (0..).zip(&self.zones) {
             if firsts.overlaps(oldest, newest) {
                 for row in zone * ZONE_ROWS..self.len().min((zone + 1) * ZONE_ROWS) {
                     let row = &self.rows[row];
                     if firsts.wants(row.position()) || !row.is_intact() {
-                        firsts.offer_decision(&self.checked(row)?);
+                        firsts.offer(&self.checked(row)?);
                     }
                 }
             }
@@ -359,7 +359,7 @@ fn no_flipped_bit_hides_or_changes_a_decision() {
         let Some(byte) = row.iter_mut().chain(&mut decisions.pages[0]).nth(bit / 8) else { break };
         *byte ^= 1 << (bit % 8);
         assert_eq!(index.find(&decisions, identity), Err(Flipped), "bit {bit}");
-        let mut firsts = Firsts::new(Position::end_of(Timestamp::ZERO), Timestamp::MAX, 9);
+        let mut firsts = FirstDecisions::new(Position::end_of(Timestamp::ZERO), Timestamp::MAX, 9);
         assert_eq!(decisions.journal(&mut firsts), Err(Flipped), "bit {bit}");
     }
 }

@@ -48,7 +48,7 @@ use meridian_engine::Slot;
 use meridian_model::{GroupId, Position, WalletId};
 use meridian_time::Timestamp;
 
-use crate::book::{Encoded, Firsts};
+use crate::book::{FirstDecisions, Firsts};
 use crate::budget::Booking;
 use crate::cache::Patience;
 use crate::memory::{IdentityHasher, Memtable, Wallets};
@@ -287,7 +287,7 @@ impl RunArchive {
         statement_in(self.local_runs(), slot, wallet, firsts)
     }
 
-    pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {
+    pub fn journal(&self, firsts: &mut FirstDecisions) -> io::Result<()> {
         let base = self.base().filter(|base| base.summary.newest >= firsts.after.timestamp);
         let last = base.map_or(Ok(None), |base| base.last_decided())?;
         let needs_stubs = last

@@ -18,7 +18,7 @@ use super::sieves::Share;
 use super::stub::Stub;
 pub use super::summary::Summary;
 use super::table::Cursor;
-use crate::book::{Encoded, Firsts};
+use crate::book::{FirstDecisions, Firsts};
 use crate::cache::Patience;
 use crate::codec::{self, Input, Opening, sign};
 use crate::failure::{Outcome, damaged, ensure};
@@ -302,11 +302,11 @@ impl Run {
                 let sum = PostingRow::remaining(Some(&row.0), row.slot());
                 postings.advance(self.rows(Patience::ReadAhead))?;
                 let rest = PostingRow::remaining(postings.numbers(), row.slot());
-                firsts.offer(row.position(), sum.wrapping_sub(rest), 1);
+                firsts.offer(row.position(), sum.wrapping_sub(rest));
             } else if firsts.skips_nameless && self.stub.is_some() {
                 postings.advance(self.rows(Patience::ReadAhead))?;
             } else {
-                let offer = |position, change| firsts.offer(position, change, 1);
+                let offer = |position, change| firsts.offer(position, change);
                 self.name(&mut postings, &mut decisions, wallet, offer)?;
             }
         }
@@ -341,8 +341,12 @@ impl Run {
         Ok(decisions.numbers().map(|&row| DecisionRow(row).position().timestamp))
     }
 
-    pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {
-        if self.is_stub_outside(firsts) {
+    pub fn journal(&self, firsts: &mut FirstDecisions) -> io::Result<()> {
+        if self
+            .stub
+            .as_ref()
+            .is_some_and(|it| !firsts.overlaps(it.head.oldest, self.summary.newest))
+        {
             return Ok(());
         }
         let (mut decisions, mut scratch) = (self.cursor(DECISIONS), vec![]);
@@ -350,7 +354,7 @@ impl Run {
         while let Some((row, tail)) = decisions.row().map(|it| (DecisionRow(it.0), it.1))
             && !firsts.ends_before(row.position())
         {
-            firsts.offer_decision(&row.decision(tail, &mut scratch)?);
+            firsts.offer(&row.decision(tail, &mut scratch)?);
             decisions.advance(self.rows(Patience::ReadAhead))?;
         }
         Ok(())

@@ -108,7 +108,7 @@ impl RunArchive {
         }
         kept.into_iter()
             .flat_map(|it| it.1)
-            .for_each(|(position, change)| firsts.offer(position, change, 1));
+            .for_each(|(position, change)| firsts.offer(position, change));
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use meridian_time::Timestamp;
 
 use super::watched::{Watched, decision, founded};
 use crate::Options;
-use crate::book::Firsts;
+use crate::book::{FirstDecisions, Firsts};
 use crate::budget::Budget;
 use crate::memory::Memtable;
 use crate::runs::RunArchive;
@@ -32,11 +32,11 @@ fn a_merge_that_joins_its_parts_leaves_two_files_with_the_same_history() {
     let history = |archive: &RunArchive| {
         let start = Position::end_of(Timestamp::from_nanos(i64::MIN));
         let (mut journal, mut lines) = (
-            Firsts::new(start, Timestamp::MAX, 1 << 20),
+            FirstDecisions::new(start, Timestamp::MAX, 1 << 20),
             Firsts::new(start, Timestamp::MAX, 1 << 20),
         );
         archive.journal(&mut journal).and_then(|()| archive.statement(1, 1, &mut lines)).unwrap();
-        (Vec::from_iter(journal.into_rows()), Vec::from_iter(lines.into_rows()))
+        (journal.decoded().unwrap(), Vec::from_iter(lines.into_rows()))
     };
     let (before, mut merge) = (history(&archive), archive.next_merge(&[]).unwrap());
     assert_eq!((archive.paths().count(), before.0.len(), before.1.len()), (16, 80_000, 26_667));

@@ -5,7 +5,8 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 
 use meridian_engine::{Book as _, Decision};
-use meridian_model::LEGS_MAX;
+use meridian_model::{LEGS_MAX, Position, Scan};
+use meridian_time::Timestamp;
 
 use super::watched::{GROUP, Watched, decision, founded, save};
 use crate::{Options, Store};
@@ -51,6 +52,22 @@ fn a_lookup_reads_a_few_blocks_at_any_timestamp_and_among_any_number_that_share_
             let bytes = host.watch.lock().bytes_read;
             assert!((1..=LOOKUP_BYTES_MAX).contains(&bytes), "a lookup read {bytes} bytes");
         }
+    }
+}
+
+#[test]
+fn a_feed_does_not_make_later_runs_fill_the_page_cache() {
+    let after = Position::end_of(Timestamp::ZERO);
+    for (scan, is_cached) in [(Scan::Feed { after }, false), (Scan::Journal { after }, true)] {
+        let (folder, host) = (founded(), Watched::new());
+        let (store, mut book) = host.start(folder.path(), Options::default()).unwrap();
+        let all = Vec::from_iter((1..2_000).map(|n| decision(n, n as i64, 2)));
+        save(&store, &mut book, &all[..1_000]);
+        let page = meridian_engine::Read::Page(scan, Timestamp::MAX, 512);
+        assert!(book.page_in(page).is_some());
+        host.watch.lock().bypasses = 0;
+        save(&store, &mut book, &all[1_000..]);
+        assert_eq!(host.watch.lock().bypasses == 0, is_cached, "{scan:?}");
     }
 }
 

@@ -25,6 +25,8 @@ pub enum Naming {
 #[derive(Default)]
 pub struct Watch {
     pub bytes_read: usize,
+    /// How many files were opened to be written past the cache.
+    pub bypasses: usize,
     /// After so many more changes to the disk, one fails with this number.
     pub failure: Option<(u32, i32)>,
     pub has_stopped: bool,
@@ -113,6 +115,7 @@ impl Host for Watched {
         if let Access::Create | Access::Replace = access {
             self.change()?;
         }
+        self.watch.lock().bypasses += usize::from(matches!(access, Access::Direct { write: true }));
         Ok(Arc::new(WatchedFile(self.host.open(path, access)?, self.clone())))
     }
 

@@ -183,4 +183,13 @@ mod tests {
             }
         }
     }
+
+    /// The clock steps back, the packet arrives, and the clock steps forward again before it is read.
+    #[test]
+    #[should_panic(expected = "it seems to have come earlier")]
+    fn known_bug_two_opposite_steps_of_the_system_clock_make_an_arrival_earlier() {
+        let (arrival, now, skew) = (1_000, Monotonic::from_nanos(5_000), 70_000);
+        let at = to_raw(arrival + skew - 500, skew, (skew, now));
+        assert!(arrival <= at.as_nanos(), "it seems to have come earlier");
+    }
 }

@@ -357,7 +357,11 @@ impl<T> Dispatcher<T> {
             Event::Routes(hints) => {
                 self.link(node).is_sick = hints.sick;
                 hints.members.iter().for_each(|members| self.follow(members));
-                self.outage.note_new_leaders(now, self.routes.learn(&hints));
+                let new_leaders = self.routes.learn(&hints);
+                self.outage.note_new_leaders(now, new_leaders);
+                if new_leaders > 0 {
+                    self.refusals.note_new_leader(now);
+                }
                 self.has_had_routes = true;
             }
             Event::Broke(cause) => {

@@ -182,3 +182,35 @@ fn a_far_backlog_drains_quickly_once_the_load_has_stopped_dead() {
     assert!(world.dispatcher.is_empty(), "{} are left", world.dispatcher.len());
     world.slowest_success();
 }
+
+/// As when a few leaders of many are slow for some seconds.
+#[test]
+fn a_small_excess_that_passes_is_not_given_up() {
+    let (mut world, item) = busy_world();
+    world.run(2_000, || vec![item.clone(); 95]);
+    world.run(4_000, || vec![item.clone(); 104]);
+    world.run(4_000, || vec![item.clone(); 80]);
+    assert!(world.dispatcher.len() < 1_000);
+    world.slowest_success();
+}
+
+/// A node that has returned takes its groups back one by one, and is slow with each at first.
+#[test]
+fn the_excess_is_not_given_up_while_groups_change_leaders() {
+    let (mut world, item) = busy_world();
+    let led_by = |leader, term| pb::RoutesReply {
+        groups: vec![1],
+        leaders: vec![leader],
+        terms: vec![term],
+        ..Default::default()
+    };
+    world.wires.hints = led_by(1, 1);
+    world.run(2_000, || vec![item.clone(); 75]);
+    for term in 2..6 {
+        world.wires.hints = led_by(1 + (term as u32 + 1) % 2, term);
+        world.run(1_000, || vec![item.clone(); 120]);
+    }
+    world.run(6_000, || vec![item.clone(); 75]);
+    assert!(world.dispatcher.len() < 1_000);
+    world.slowest_success();
+}

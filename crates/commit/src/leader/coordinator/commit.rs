@@ -333,7 +333,7 @@ impl<B: Book> Leader<'_, B> {
     fn commit(&mut self, serial: Serial) {
         let attempt =
             self.leadership.coordinator.attempts.get(serial).expect("it has just committed");
-        let (&Attempt { prepare, transfer: key, place, .. }, timestamp) =
+        let (&Attempt { prepare, transfer: key, place, inherited, .. }, timestamp) =
             (attempt, attempt.timestamp());
         self.lane.turn.counters.inherited_commits += u64::from(attempt.inherited);
         for &Participant { group, position, .. } in &attempt.participants {
@@ -343,7 +343,7 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         self.leadership.coordinator.attempts.remove(serial);
-        self.post(prepare, timestamp);
+        self.post(prepare, timestamp, !inherited);
         self.release(prepare, place, Some(timestamp));
         let answer = Answer::Outcome(Outcome::confirmed(timestamp));
         let underway =
@@ -407,7 +407,7 @@ impl<B: Book> Leader<'_, B> {
         // A row of a section has yet to be given the age of an earlier request.
         underway.since = coordinator.seniority.since(underway.transfer.identity, underway.since);
         escrow.release(attempt.claims(&underway), attempt.stamp, attempt.place, None);
-        underway.postings.iter().for_each(|posting| reads.blocked.mark_wallet_dirty(posting.slot));
+        reads.claims_ended(underway.postings.iter().map(|it| it.slot));
         for &Participant { group, .. } in &attempt.participants {
             if let Some(leader) = self.lane.route_for_result(group) {
                 self.tell_abort(leader, group, serial);

@@ -411,7 +411,7 @@ impl<B: Book> Leader<'_, B> {
             }
         });
         let stamp = section.head.stamp;
-        if self.ledger.passes_parity(is_intact) && self.post_rows(stamp, &mut bunch) {
+        if self.ledger.passes_parity(is_intact) && self.post_rows(stamp, &mut bunch, true) {
             self.tell_commits(at, &bunch.commits);
         }
         self.leadership.bunch = bunch.emptied();

@@ -173,8 +173,6 @@ pub struct Escrow {
     alarms: VecDeque<(Timestamp, Slot)>,
     /// The highest that has rung. None rings twice, so it stays overdue even if the clock goes back.
     pub rung: Timestamp,
-    /// It rises whenever claims end.
-    pub releases: u64,
 }
 
 impl Escrow {
@@ -189,7 +187,6 @@ impl Escrow {
             woken: vec![],
             alarms: VecDeque::new(),
             rung: Timestamp::ZERO,
-            releases: 0,
         }
     }
 
@@ -400,7 +397,6 @@ impl Escrow {
         place: Place,
         committed: Option<Timestamp>,
     ) {
-        self.releases += 1;
         if !self.draws.is_empty() {
             self.end_draws(stamp);
         }
@@ -414,7 +410,6 @@ impl Escrow {
     /// The same for rows of sections, which ride on nothing. It empties the list.
     #[inline]
     pub fn release_all(&mut self, claims: &mut Vec<Committed>) {
-        self.releases += 1;
         self.wallets.fetch_entries(claims.iter().map(|it| it.0.slot));
         let mut left = 0;
         for at in 0..claims.len() {

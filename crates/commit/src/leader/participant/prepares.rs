@@ -511,7 +511,7 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.turns.wake(|| self.ledger.prepared(prepare).body.original());
         let committed = committed.and_then(|at| self.posting_time(prepare, at));
         match committed {
-            Some(timestamp) => self.post(prepare, timestamp),
+            Some(timestamp) => self.post(prepare, timestamp, false),
             None => {
                 self.leadership.log(&Record::Abort { prepare });
                 self.leadership.batch_awaited |=

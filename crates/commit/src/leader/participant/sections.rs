@@ -369,7 +369,7 @@ impl<B: Book> Leader<'_, B> {
         let section = &self.leadership.participant.sections.open[at];
         let (first, stamp) = (section.first, section.head.stamp);
         if self.ledger.passes_parity(section.is_intact()) {
-            self.post_rows(stamp, &mut bunch);
+            self.post_rows(stamp, &mut bunch, false);
         }
         let sections = &mut self.leadership.participant.sections;
         let section = &mut sections.open[at];

@@ -158,12 +158,6 @@ impl BlockedReads {
         is_new
     }
 
-    /// A claim on this wallet has ended.
-    #[inline]
-    pub fn mark_wallet_dirty(&mut self, slot: Slot) {
-        self.mark_dirty(Obstacle::Claim(slot));
-    }
-
     /// For those that wait for the log and not for a wallet.
     fn mark_others_dirty(&mut self) {
         self.mark_dirty(Obstacle::Lease);

@@ -45,6 +45,9 @@ impl<B: Book> Leader<'_, B> {
             rounds.expiries.push_back((now + self.lane.turn.profile.silence, round));
             self.lane.turn.counters.front_rounds += 1;
         }
+        if voted.is_some() {
+            self.leadership.reads.slices.wake_those_of(round);
+        }
         self.send_slices_of(round);
         self.wake_reads_of(round);
     }
@@ -54,6 +57,12 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn is_confirmed_by_front(&self, confirmation: Confirmation) -> bool {
         let confirmed = &self.leadership.reads.unconfirmed.of_fronts.confirmed;
         confirmation.front_round.is_some_and(|it| confirmed.contains_key(&it))
+    }
+
+    /// No Prepare above this had a vote when the read began, if all voters have answered its front's round.
+    #[inline]
+    pub(super) fn voted_by_front(&self, confirmation: Confirmation) -> Option<Timestamp> {
+        *self.leadership.reads.unconfirmed.of_fronts.confirmed.get(&confirmation.front_round?)?
     }
 
     /// For the reads that a round of our own has confirmed first.
@@ -69,7 +78,6 @@ impl<B: Book> Leader<'_, B> {
 
     fn wake_reads_of(&mut self, round: FrontRound) {
         self.leadership.reads.blocked.mark_dirty(Obstacle::Round(round));
-        self.leadership.reads.slices.mark_dirty();
         self.leadership.reads.are_dirty = true;
     }
 

@@ -2,7 +2,9 @@
 //! Small ones come in [slices].
 
 mod blocked;
+mod ended_claims;
 mod front_rounds;
+mod overshoots;
 mod slices;
 mod strong;
 
@@ -10,9 +12,10 @@ use meridian_protocol::ports::Slot;
 use meridian_time::Timestamp;
 
 use super::{Leader, Leadership, RareAfterCommit};
-use blocked::{BlockedReads, Served};
+use blocked::{BlockedReads, Obstacle, Served};
+use overshoots::Overshoots;
 use slices::Slices;
-use strong::{Overshoots, Unconfirmed};
+use strong::Unconfirmed;
 
 pub struct Reads {
     /// The end of the newest lease that this tenure has committed, and of the newest proposed.
@@ -33,6 +36,18 @@ impl Reads {
     /// Whether any is held up by a claim on this wallet.
     pub(super) fn wait_for(&self, slot: Slot) -> bool {
         self.blocked.wait_for(slot) || self.slices.wait_for(slot)
+    }
+
+    /// Wakes those that a claim on each of these wallets may have held up.
+    #[inline(always)]
+    pub(super) fn claims_ended(&mut self, slots: impl Iterator<Item = Slot> + Clone) {
+        if self.blocked.len() > 0 {
+            slots.clone().for_each(|slot| self.blocked.mark_dirty(Obstacle::Claim(slot)));
+        }
+        if self.slices.are_blocked() {
+            slots.for_each(|slot| self.slices.ended.add(slot));
+        }
+        self.are_dirty = true;
     }
 
     pub(super) fn new(seed: u64) -> Self {

@@ -20,9 +20,10 @@ use meridian_time::{Span, Timestamp};
 
 use super::Leader;
 use super::blocked::{Obstacle, Read};
+use super::ended_claims::EndedClaims;
 use super::strong::Confirmation;
 
-/// A slice looks at its blocked wallets whenever claims have ended, and so only this often. They then wait where that costs nothing.
+/// A slice is passed over whenever any claims have ended, and so only this often. Its wallets then wait where that costs nothing.
 const LOOKS_MAX: u8 = 24;
 /// Across regions an ordinary claim lasts for a round trip or two, and many others end meanwhile.
 const FAR_LOOKS_MAX: u8 = 160;
@@ -48,7 +49,7 @@ struct OpenSlice {
     confirmation: Option<Confirmation>,
     unsent: Few<SliceRow>,
     /// The wallets of those, if their answers are to be [extended](Leader::extend_answers). Otherwise empty.
-    slots: Vec<Slot>,
+    slots: Few<Slot>,
     pending: Vec<Pending>,
     looks: u8,
 }
@@ -72,8 +73,8 @@ pub struct Slices {
     unconfirmed_wallets: usize,
     /// Those that may be answered, and have wallets that are blocked.
     confirmed: Vec<OpenSlice>,
-    /// [`Escrow::releases`](crate::leader::escrow::Escrow::releases) when those were last looked at.
-    looked_after: Option<u64>,
+    /// Since those were last looked at.
+    pub(super) ended: EndedClaims,
 }
 
 impl Slices {
@@ -90,9 +91,13 @@ impl Slices {
             .any(|it| it.slot == slot)
     }
 
-    /// Something other than the end of a claim may have freed a wallet.
-    pub(super) fn mark_dirty(&mut self) {
-        self.looked_after = None;
+    /// All voters have answered this round, so its slices may have fewer claims to wait for.
+    pub(super) fn wake_those_of(&mut self, round: FrontRound) {
+        let is_its =
+            |it: &&OpenSlice| it.confirmation.is_some_and(|it| it.front_round == Some(round));
+        for it in self.confirmed.iter().filter(is_its).flat_map(|it| &it.pending) {
+            self.ended.add(it.slot);
+        }
     }
 
     pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
@@ -110,7 +115,7 @@ impl<B: Book> Leader<'_, B> {
             ReadMode::Strong(round) => (Some(self.confirmation(round)), Some(self.voted())),
             _ => (None, None),
         };
-        let (unsent, slots, pending) = (Few::default(), vec![], vec![]);
+        let (unsent, slots, pending) = (Few::default(), Few::default(), vec![]);
         let mut slice = OpenSlice { caller, at, confirmation, unsent, slots, pending, looks: 0 };
         let waits_for_far_round =
             self.spans_regions() && confirmation.is_some_and(|it| it.front_round.is_none());
@@ -149,7 +154,7 @@ impl<B: Book> Leader<'_, B> {
             _ if slice.len() == 0 => {}
             Some(confirmation) if !self.is_confirmed_by_front(confirmation) => {
                 let reads = &mut self.leadership.reads;
-                reads.unconfirmed.ask_majority(confirmation);
+                reads.unconfirmed.needs_round = true;
                 reads.slices.unconfirmed_wallets += slice.len();
                 reads.slices.unconfirmed.push_back(slice);
                 reads.slices.rounds.push_back(confirmation.front_round);
@@ -182,12 +187,6 @@ impl<B: Book> Leader<'_, B> {
         match self.try_wallet(&mut it, slice.confirmation) {
             Ok(row) => slice.unsent.push(row),
             Err(Obstacle::Claim(_)) => slice.pending.push(it),
-            Err(Obstacle::Round(_)) => {
-                slice
-                    .confirmation
-                    .inspect(|&it| self.leadership.reads.unconfirmed.ask_majority(it));
-                slice.pending.push(it)
-            }
             Err(obstacle) => {
                 self.lane.turn.counters.reads_blocked += 1;
                 self.wait_singly(slice, it, obstacle)
@@ -201,17 +200,17 @@ impl<B: Book> Leader<'_, B> {
         it: &mut Pending,
         confirmation: Option<Confirmation>,
     ) -> Result<SliceRow, Obstacle> {
-        if let Some(of_slice) = confirmation.filter(|_| it.voted.is_some()) {
-            let mut own = Confirmation { voted: it.voted, ..of_slice };
-            self.heed_front_round(&mut own, it.at)?;
-            it.voted = own.voted;
+        if let Some(of_slice) = confirmation.filter(|_| it.voted.is_some())
+            && let Some(voted) = self.voted_by_front(of_slice)
+        {
+            it.voted = it.voted.min(Some(voted));
         }
         let claim = self.leadership.escrow.oldest_claim(it.slot).unwrap_or(Timestamp::MAX);
         if let Some(voted) = it.voted {
             if claim <= voted {
                 return Err(Obstacle::Claim(it.slot));
             }
-            (it.at, it.voted) = (self.move_up(it.at, it.slot, voted), None);
+            (it.at, it.voted) = (self.move_up_again(it.at, it.slot, voted), None);
         }
         self.require_lease(it.at)?;
         if claim <= it.at {
@@ -285,15 +284,24 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    fn look_again(&mut self, slice: &mut OpenSlice) {
-        slice.looks = slice.looks.saturating_add(1);
-        let looks_max = if self.spans_regions() { FAR_LOOKS_MAX } else { LOOKS_MAX };
-        let may_wait = slice.looks < looks_max && !self.lane.turn.unpacks_at_random();
+    #[inline]
+    fn looks_max(&self) -> u8 {
+        if self.spans_regions() { FAR_LOOKS_MAX } else { LOOKS_MAX }
+    }
+
+    /// At those of its wallets on which a claim has `ended`.
+    fn look_again(&mut self, slice: &mut OpenSlice, ended: &EndedClaims) {
+        let may_wait = slice.looks < self.looks_max() && !self.lane.turn.unpacks_at_random();
+        let is_due = |it: &Pending| !may_wait || ended.may_have(it.slot);
         let mut pending = std::mem::take(&mut slice.pending);
-        let count = pending.len();
-        self.leadership.escrow.fetch(pending.iter().map(|it| it.slot));
-        pending.iter().for_each(|it| self.ledger.book.prefetch(it.slot));
+        let due = pending.iter().filter(|it| is_due(it)).map(|it| it.slot);
+        self.leadership.escrow.fetch(due.clone());
+        let count = due.inspect(|&it| self.ledger.book.prefetch(it)).count();
+        self.lane.turn.counters.reads_retried += count as u64;
         pending.retain_mut(|it| {
+            if !is_due(it) {
+                return true;
+            }
             match self.try_wallet(it, slice.confirmation) {
                 Ok(row) => {
                     if slice.unsent.is_empty() {
@@ -301,7 +309,7 @@ impl<B: Book> Leader<'_, B> {
                     }
                     slice.unsent.push(row)
                 }
-                Err(Obstacle::Claim(_) | Obstacle::Round(_)) if may_wait => return true,
+                Err(Obstacle::Claim(_)) if may_wait => return true,
                 Err(obstacle) => self.wait_singly(slice, *it, obstacle),
             }
             false
@@ -311,14 +319,26 @@ impl<B: Book> Leader<'_, B> {
 
     /// After an event that may have ended a claim.
     pub(super) fn retry_slices(&mut self) {
-        let releases = Some(self.leadership.escrow.releases);
-        if std::mem::replace(&mut self.leadership.reads.slices.looked_after, releases) == releases {
+        if self.leadership.reads.slices.ended.is_empty() {
             return;
         }
+        let ended = std::mem::take(&mut self.leadership.reads.slices.ended);
         let mut slices = std::mem::take(&mut self.leadership.reads.slices.confirmed);
+        // Many slices wait for one popular wallet, whose claims end all the time.
+        let mut last = None;
         slices.retain_mut(|slice| {
-            self.look_again(slice);
-            self.send_rows(slice);
+            let mut oldest_claim = |slot| match last {
+                Some((same, claim)) if same == slot => claim,
+                _ => last.insert((slot, self.leadership.escrow.oldest_claim(slot))).1,
+            };
+            let may_be_free = |it: &Pending| {
+                ended.may_have(it.slot) && oldest_claim(it.slot).is_none_or(|claim| claim > it.at)
+            };
+            slice.looks = slice.looks.saturating_add(1);
+            if slice.pending.iter().any(may_be_free) || slice.looks >= self.looks_max() {
+                self.look_again(slice, &ended);
+                self.send_rows(slice);
+            }
             !slice.pending.is_empty()
         });
         self.leadership.reads.slices.confirmed = slices;
@@ -326,7 +346,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// So a quiet group, which has few events, keeps no slice open for long either.
     pub(crate) fn age_slices(&mut self) {
-        self.leadership.reads.slices.mark_dirty();
+        self.leadership.reads.slices.ended = EndedClaims::ALL;
         for slice in &mut self.leadership.reads.slices.confirmed {
             slice.looks = slice.looks.saturating_add(LOOKS_PER_SWEEP);
         }
@@ -358,7 +378,7 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.reads.slices.unconfirmed_wallets -= slice.len();
         self.extend_answers(&mut slice);
         if !slice.pending.is_empty() {
-            self.look_again(&mut slice);
+            self.look_again(&mut slice, &EndedClaims::ALL);
         }
         self.send_slice(slice);
     }

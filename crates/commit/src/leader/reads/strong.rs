@@ -13,21 +13,19 @@
 //! brings its other groups up to that.
 //! `models/strong.pml` and `voted.pml` have the rules.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use meridian_model::{Endpoint, WalletId};
 use meridian_protocol::Caller;
 use meridian_protocol::ports::{Book, Slot};
 use meridian_protocol::wire::{Answer, FrontRound, Query};
-use meridian_time::{Span, Timestamp};
+use meridian_time::Timestamp;
 
 use super::blocked::Obstacle;
 use super::front_rounds::FrontRounds;
+use super::overshoots::Staircase;
 use super::{Leader, Leadership};
 use crate::ledger::PrepareNumber;
-
-/// They gather for as long as one Prepare stays open.
-const STEPS_MAX: usize = 4_096;
 
 /// What a strong read must still wait for.
 #[derive(Clone, Copy)]
@@ -38,70 +36,6 @@ pub struct Confirmation {
     pub has_moved_up: bool,
     /// No Prepare above this had a vote when it arrived. None once those on its wallets are decided.
     pub voted: Option<Timestamp>,
-}
-
-/// How high the commits have come that were prepared up to any stamp. Without that, a read that waits
-/// for a busy wallet would move up over all that came meanwhile.
-#[derive(Default)]
-pub struct Overshoots {
-    /// The stamp and the timestamp of each commit that is above its own stamp and all with lower ones.
-    steps: VecDeque<(Timestamp, Timestamp)>,
-    /// The highest timestamp that has left `steps` by its front.
-    forgotten: Timestamp,
-    /// How far the log was closed after each recent entry. Reads ask only about those, so the commits of one entry share a step.
-    entry_ends: VecDeque<Timestamp>,
-}
-
-impl Overshoots {
-    #[inline]
-    pub fn add(&mut self, stamp: Timestamp, timestamp: Timestamp) {
-        if timestamp <= stamp {
-            return;
-        }
-        let earlier_end = self.entry_ends.partition_point(|&end| end < stamp).checked_sub(1);
-        let stamp = earlier_end.map_or(stamp, |at| self.entry_ends[at] + Span::NANOSECOND);
-        let mut next = self.steps.partition_point(|it| it.0 <= stamp);
-        match next.checked_sub(1).map(|at| &mut self.steps[at]) {
-            None if timestamp <= self.forgotten => return,
-            Some(step) if timestamp <= step.1 => return,
-            Some(step) if step.0 == stamp => step.1 = timestamp,
-            _ => {
-                self.steps.insert(next, (stamp, timestamp));
-                next += 1;
-            }
-        }
-        while self.steps.get(next).is_some_and(|it| it.1 <= timestamp) {
-            self.steps.remove(next);
-        }
-        if self.steps.len() > STEPS_MAX {
-            self.forget(self.steps[0].1);
-        }
-    }
-
-    pub fn end_entry(&mut self, closed: Timestamp) {
-        if self.entry_ends.len() == STEPS_MAX {
-            self.entry_ends.pop_front();
-        }
-        if self.entry_ends.back() != Some(&closed) {
-            self.entry_ends.push_back(closed);
-        }
-    }
-
-    /// No read waits for a Prepare below the safe time, so none loses by it up to there.
-    pub fn forget(&mut self, up_to: Timestamp) {
-        while let Some((_, timestamp)) = self.steps.pop_front_if(|first| first.1 <= up_to) {
-            self.forgotten = timestamp;
-        }
-        while self.entry_ends.get(1).is_some_and(|&second| second <= up_to) {
-            self.entry_ends.pop_front();
-        }
-    }
-
-    /// For the commits whose Prepares are at or below `stamp`.
-    fn prepared_by(&self, stamp: Timestamp) -> Timestamp {
-        let last = self.steps.partition_point(|it| it.0 <= stamp).checked_sub(1);
-        last.map_or(self.forgotten, |at| self.steps[at].1).max(stamp)
-    }
 }
 
 type HeldAnswer = (Caller, Timestamp, Answer);
@@ -194,16 +128,30 @@ impl<B: Book> Leader<'_, B> {
         self.leadership.escrow.bound_of_foreign_claims(slot, voted)
     }
 
-    /// At or above `at`, the wallet's opening, and its commits that were prepared up to `voted`.
+    /// For a read that has just arrived. At or above `at`, the wallet's opening, and its commits that were prepared up to `voted`.
     #[inline]
     pub(super) fn move_up(&self, at: Timestamp, slot: Slot, voted: Timestamp) -> Timestamp {
+        self.move_over(&self.leadership.reads.overshoots.all, at, slot, voted)
+    }
+
+    /// For one that did so, and has since waited for the Prepares up to `voted`. Our own that have committed meanwhile
+    /// were confirmed after it began.
+    #[inline]
+    pub(super) fn move_up_again(&self, at: Timestamp, slot: Slot, voted: Timestamp) -> Timestamp {
+        self.move_over(&self.leadership.reads.overshoots.foreign, at, slot, voted)
+    }
+
+    #[inline(always)]
+    fn move_over(
+        &self,
+        commits: &Staircase,
+        at: Timestamp,
+        slot: Slot,
+        voted: Timestamp,
+    ) -> Timestamp {
         let book = &self.ledger.book;
         let (at, posted) = (at.max(book.account(slot).opened_at), book.ceiling(slot));
-        if posted <= at {
-            at
-        } else {
-            posted.min(self.leadership.reads.overshoots.prepared_by(voted)).max(at)
-        }
+        if posted <= at { at } else { posted.min(commits.prepared_by(voted)).max(at) }
     }
 
     /// Where a read at `at` must move, once its wallets' Prepares up to `voted` are decided.
@@ -218,7 +166,7 @@ impl<B: Book> Leader<'_, B> {
             if self.leadership.escrow.oldest_claim(slot).is_some_and(|stamp| stamp <= voted) {
                 return Err(Obstacle::Claim(slot));
             }
-            at = self.move_up(at, slot, voted);
+            at = self.move_up_again(at, slot, voted);
         }
         Ok(at)
     }
@@ -230,7 +178,7 @@ impl<B: Book> Leader<'_, B> {
         let undecided = state.prepared.iter_from(*first).find(|it| it.1.committed.is_none());
         *first = undecided.map_or(state.prepared.next_number(), |it| it.0);
         let is_decided = undecided.map_or(voted <= state.closed, |it| voted < it.1.stamp);
-        let newest = state.closed.max(self.leadership.reads.overshoots.prepared_by(voted));
+        let newest = state.closed.max(self.leadership.reads.overshoots.all.prepared_by(voted));
         is_decided.then_some(newest).ok_or(Obstacle::Other)
     }
 
@@ -265,45 +213,5 @@ impl<B: Book> Leader<'_, B> {
                 self.answer(caller, after, answer);
             }
         }
-    }
-}
-
-#[test]
-fn no_commit_is_above_the_bound_for_its_stamp_in_whatever_order_they_come() {
-    use rand::{Rng, SeedableRng};
-    let (mut rng, at) = (rand::rngs::SmallRng::seed_from_u64(1), Timestamp::from_nanos);
-    for forgets in [false, true].repeat(100) {
-        let (mut overshoots, mut posted) = (Overshoots::default(), vec![]);
-        for _ in 0..30 {
-            let stamp = rng.random_range(1..100);
-            let commit = (at(stamp), at(stamp + rng.random_range(1..30)));
-            overshoots.add(commit.0, commit.1);
-            posted.push(commit);
-            overshoots.forget(at(if forgets { rng.random_range(0..60) } else { 0 }));
-            for stamp in (0..100).map(at) {
-                let due = posted.iter().filter(|it| it.0 <= stamp).fold(stamp, |a, b| a.max(b.1));
-                let bound = overshoots.prepared_by(stamp);
-                assert!(bound == due || forgets && bound > due);
-            }
-        }
-    }
-}
-
-#[test]
-fn the_commits_of_an_entry_share_a_step_and_the_bound_at_its_end_stays_exact() {
-    let (mut overshoots, mut posted, at) = (Overshoots::default(), vec![], Timestamp::from_nanos);
-    (0..=100).step_by(10).for_each(|end| overshoots.end_entry(at(end)));
-    for random in (1..500).map(meridian_model::scatter) {
-        let stamp = 1 + (random % 100) as i64;
-        let commit = (at(stamp), at(stamp + ((random >> 32) % 30) as i64));
-        overshoots.add(commit.0, commit.1);
-        posted.push(commit);
-        for stamp in 0..=100 {
-            let due =
-                posted.iter().filter(|it| it.0 <= at(stamp)).fold(at(stamp), |a, b| a.max(b.1));
-            let bound = overshoots.prepared_by(at(stamp));
-            assert!(bound == due || stamp % 10 != 0 && bound > due);
-        }
-        assert!(overshoots.steps.len() <= 10);
     }
 }

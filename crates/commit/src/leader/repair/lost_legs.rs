@@ -64,6 +64,17 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
+    /// Whether we have yet to judge some of the peer's transfers. What we lack of the rest is in the log, or proposed.
+    pub(super) fn awaits_transfers_of(&self, peer: GroupId) -> bool {
+        let agreement = &self.ledger.state.agreement;
+        let is_past_them = |SharedQuestion { asked, .. }: &SharedQuestion| {
+            asked.round == agreement.round
+                && !matches!(asked.cursor, SharedCursor::Start | SharedCursor::Transfers { .. })
+        };
+        agreement.awaited.contains_key(&peer)
+            && !self.leadership.repair.lists.shared.get(&peer).is_some_and(is_past_them)
+    }
+
     fn awaits(&self, peer: GroupId, page: &SharedPage) -> bool {
         self.leadership.repair.lists.shared.get(&peer).is_some_and(|it| it.asked == page.asked)
     }

@@ -34,15 +34,19 @@ pub struct MarkedRequest {
 impl<B: Book> Leader<'_, B> {
     /// The decision, if it is marked and the other groups can be asked about it.
     pub(crate) fn marked_decision(&self, identity: Identity) -> Option<Decision> {
-        let agreement = &self.ledger.state.agreement;
-        agreement.half_applied.get(&identity)?;
+        (self.ledger.state.agreement.half_applied.contains_key(&identity)
+            || self.ledger.may_have_unmarked_transfers(&self.lane.turn.config.topology))
+        .then_some(())?;
         let decision = self.ledger.book.decision(identity).ok()??;
         self.is_marked(&decision).then_some(decision)
     }
 
+    /// One that an earlier release may have failed to mark counts as marked.
     pub(crate) fn is_marked(&self, decision: &Decision) -> bool {
         self.ledger.state.agreement.lacks_legs(decision)
             && decision.outcome.verdict == Verdict::Confirmed
+            || self.ledger.may_lack_old_legs(decision, &self.lane.turn.config.topology)
+                && self.makes_repairs()
     }
 
     pub(crate) fn look_up_marked(&mut self, caller: Caller, decision: &Decision) {

@@ -81,8 +81,13 @@ impl<B: Book> Leader<'_, B> {
         {
             return;
         }
-        if !lost.is_empty() {
+        let marked = &self.ledger.state.agreement.half_applied;
+        if lost.iter().any(|it| !marked.contains_key(&it.identity)) {
             self.leadership.log_agreement(AgreementRecord::HalfApplied(lost.to_vec()));
+        }
+        // The peer asks again.
+        if matches!(asked.cursor, SharedCursor::Draws(_)) && self.may_yet_date_a_note(asked.after) {
+            return;
         }
         let asker = Asker { to, asked, came: self.leadership.floor };
         self.close_then(Timestamp::ZERO, AgreementStep::ListShared(peer, asker));
@@ -253,6 +258,20 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         Ok(parts)
+    }
+
+    /// Whether the owner of a transfer that an earlier release posted late, above `after`, has yet to tell us when it
+    /// confirmed that. It lists its transfers before its notes, so no two groups wait for each other here.
+    fn may_yet_date_a_note(&self, after: Timestamp) -> bool {
+        let agreement = &self.ledger.state.agreement;
+        let until = agreement.repairs.begun.map_or(Timestamp::MAX, |it| it.1);
+        let is_undated = |&(identity, timestamp): &(Identity, Timestamp)| {
+            after < timestamp
+                && timestamp <= until
+                && self.awaits_transfers_of(self.ledger.sharding.group_of(identity.owner))
+                && self.ledger.unposted_before(Position { timestamp, identity }).is_none()
+        };
+        self.makes_repairs() && agreement.posted_late.iter().any(is_undated)
     }
 
     /// That timestamp for a note of release 0.4.0, which did not log it, if the draw is one of those that were posted

@@ -6,53 +6,92 @@
 //! then comes to rest where the share is what it can do. Only one that is hopelessly behind gets
 //! none: each of its Prepares would block the readers of another group's wallet for seconds.
 
-use meridian_model::{GroupId, ReadAt, Request, WalletId};
+use meridian_model::{GroupId, ReadAt, Request, Transfer, WalletId};
 use meridian_protocol::timing;
-use meridian_time::Span;
+use meridian_time::{Monotonic, Span};
 
+use super::{Admission, Seat, WindowId};
 use crate::lane::Lane;
 
-/// Of the groups that a request needs, the one that is likeliest to hold it up: one with no known
-/// leader, or else one that another lane leads. Were it counted against a healthy group too, a dead
-/// one would fill that group's window.
-#[inline(always)]
-pub fn riskiest(lane: &Lane, groups: impl Iterator<Item = GroupId>) -> Option<GroupId> {
-    let (mut riskiest, mut most) = (None, 0);
-    for group in groups {
-        let risk =
-            lane.peers.routes.leader(group).map_or(2, |it| u8::from(it != lane.turn.config.me));
-        if risk >= most {
-            (riskiest, most) = (Some(group), risk);
+impl<T> Admission<T> {
+    /// Of the groups that a request needs, the one that is likeliest to hold it up: one with no known
+    /// leader, or else one that another lane leads. Were it counted against a healthy group too, a dead
+    /// one would fill that group's window.
+    #[inline(always)]
+    pub fn riskiest(
+        &mut self,
+        lane: &Lane,
+        groups: impl Iterator<Item = GroupId>,
+        is_read: bool,
+    ) -> Option<WindowId> {
+        let risk = |group| {
+            lane.peers.routes.leader(group).map_or(2, |it| u8::from(it != lane.turn.config.me))
+        };
+        if self.requests_queued > 0 {
+            return self.slowest(lane.turn.now, groups.map(|it| (it, risk(it))), is_read);
         }
+        let (mut riskiest, mut most) = (None, 0);
+        for group in groups {
+            let risk = risk(group);
+            if risk >= most {
+                (riskiest, most) = (Some(group), risk);
+            }
+        }
+        riskiest.map(|it| WindowId::new(it, is_read))
     }
-    riskiest
+
+    /// Of equal risks, the fullest window. All of a slow leader's requests are slow, and only some of a healthy one's.
+    #[inline(never)]
+    pub(super) fn slowest(
+        &mut self,
+        now: Monotonic,
+        risks: impl Iterator<Item = (GroupId, u8)>,
+        is_read: bool,
+    ) -> Option<WindowId> {
+        let windows = risks.map(|(group, risk)| (WindowId::new(group, is_read), risk));
+        windows.max_by_key(|&(window, risk)| (risk, self.fullness(now, window))).map(|it| it.0)
+    }
+
+    #[inline]
+    pub fn seat_for(&mut self, lane: &Lane, request: &Request) -> Seat {
+        let (sharding, is_read) = (lane.turn.config.topology.sharding, !request.writes());
+        let window_of = |wallet| WindowId::new(sharding.group_of(wallet), is_read);
+        let window = match request {
+            Request::Transfer(transfer) => self.riskiest(lane, groups_of(lane, transfer), false),
+            Request::Balances {
+                wallets,
+                at: ReadAt::Strong | ReadAt::Leased | ReadAt::Unblocked,
+            }
+            | Request::Settled { wallets } => {
+                self.riskiest(lane, wallets.iter().map(|&wallet| sharding.group_of(wallet)), true)
+            }
+            Request::Open { .. } | Request::OpenNamed { .. } => {
+                request.first_wallet().map(window_of)
+            }
+            Request::Lookup(identity) | Request::Find(identity) | Request::Line(identity, _) => {
+                Some(window_of(identity.owner))
+            }
+            // Followers serve the past.
+            Request::Balances { .. }
+            | Request::Wallets { .. }
+            | Request::Scan { .. }
+            | Request::Now => None,
+        };
+        // A wide one has been charged its weight by its own limit, and must not hold up its token's ordinary ones.
+        let weight = if request.is_bulk() { 1 } else { request.weight() };
+        // What needs no leader has the window after the last group's.
+        self.seat(window.unwrap_or(WindowId::new(sharding.groups, true)), weight)
+    }
 }
 
+/// Those that it is known to need before it is planned. Some may come twice.
 #[inline]
-pub fn window_for(lane: &Lane, request: &Request) -> GroupId {
+pub fn groups_of<'a>(
+    lane: &Lane,
+    transfer: &'a Transfer,
+) -> impl Iterator<Item = GroupId> + use<'a> {
     let sharding = lane.turn.config.topology.sharding;
-    let group = match request {
-        Request::Transfer(transfer) => {
-            riskiest(lane, transfer.named_wallets().map(|wallet| sharding.group_of(wallet)))
-        }
-        Request::Balances { wallets, at: ReadAt::Strong | ReadAt::Leased | ReadAt::Unblocked }
-        | Request::Settled { wallets } => {
-            riskiest(lane, wallets.iter().map(|&wallet| sharding.group_of(wallet)))
-        }
-        Request::Open { .. } | Request::OpenNamed { .. } => {
-            request.first_wallet().map(|it| sharding.group_of(it))
-        }
-        Request::Lookup(identity) | Request::Find(identity) | Request::Line(identity, _) => {
-            Some(sharding.group_of(identity.owner))
-        }
-        // Followers serve the past.
-        Request::Balances { .. }
-        | Request::Wallets { .. }
-        | Request::Scan { .. }
-        | Request::Now => None,
-    };
-    // What needs no leader has the window after the last group's.
-    group.unwrap_or(sharding.groups)
+    transfer.named_wallets().map(move |wallet| sharding.group_of(wallet))
 }
 
 /// `standing` tells whether the request's window is full, and whether its token is light.

@@ -3,17 +3,21 @@
 //! Work that is let in faster than it is finished outlives its timeouts and is done again, and
 //! throughput collapses. So each leader has a [window], and the rest wait for it, unstamped and at
 //! no cost. A queue is right for a burst. One that lasts only makes everything late, so after
-//! [`WAIT_MAX`] the lane counts as overloaded, and keeps none.
+//! [`WAIT_MAX`] its leader counts as overloaded, and it is kept no more.
 //!
-//! Tokens take turns in each queue, and one that has [little](shares) beside another is spared that one's overload.
+//! A refusal falls on its cause. Requests count by their [weight](meridian_model::Request::weight). Tokens take turns in
+//! each queue, and one that has [little](shares) beside another is spared that one's overload. What waits for one
+//! leader takes no room that another's requests need.
 
 pub mod leaders;
 mod shares;
+mod strain;
 #[cfg(test)]
 mod tests;
 mod window;
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 
 use meridian_model::{GroupId, Overload, Refusal};
 use meridian_protocol::ports::TokenId;
@@ -21,10 +25,12 @@ use meridian_protocol::timing::Profile;
 use meridian_protocol::{FairQueue, RetryHint};
 use meridian_time::{Monotonic, Span};
 
-use shares::Shares;
+use shares::{Share, Shares};
+use strain::Strain;
 use window::Window;
+pub use window::{Seat, WindowId};
 
-/// A lane with fewer than this under way starts a request whatever its window says, because a
+/// A lane with less than this under way starts a request whatever its window says, because a
 /// leader that was asked little has not shown what it can do. Once a queue has stood for a while it
 /// is half, and that until the strain has ebbed: more room would hide an overload that goes on. With
 /// much less, a cluster whose commits are slow could not carry its usual load, and would never recover.
@@ -44,6 +50,10 @@ const AFTERMATH: Span = Span::from_secs(2);
 
 /// A token may hold up to so many times the room that is left in the lane, so some is always left for a lighter one.
 const HELD_PER_ROOM: usize = 16;
+/// The same for all that waits for groups which are stuck, so some is left for the leaders that work.
+const STUCK_PER_ROOM: usize = 3;
+/// No request counts as more than one such part of a lane's room.
+const HEAVIEST_SHARE: usize = 64;
 
 pub enum AdmissionDecision {
     Start,
@@ -51,22 +61,34 @@ pub enum AdmissionDecision {
     Refuse(Overload),
 }
 
+struct Queue<T> {
+    /// Each with the time at which its client sent it.
+    requests: FairQueue<(Monotonic, Seat, T)>,
+    strain: Strain,
+    /// Until then it is the backlog of a new leader.
+    excused_until: Monotonic,
+}
+
 pub struct Admission<T> {
     profile: Profile,
     requests_max: usize,
+    weight_max: u32,
+    /// What may be under way in the lane, and in one window, whatever the leaders have shown.
+    free: usize,
     free_in_window: usize,
-    /// Both by group. Each request is queued with the time at which its client sent it.
+    /// Both by [`WindowId`].
     windows: Vec<Window>,
-    queues: Vec<FairQueue<(Monotonic, T)>>,
-    /// The groups that have a queue. They take turns.
-    waiting: VecDeque<GroupId>,
-    under_way: usize,
-    queued: usize,
+    queues: Vec<Queue<T>>,
+    /// The windows that have a queue. They take turns.
+    waiting: VecDeque<WindowId>,
+    /// The windows that are [stuck](Window::is_stuck), and what they held at the last sweep.
+    stuck: (Vec<WindowId>, Share),
+    all: Share,
+    requests_queued: usize,
     shares: Shares,
     hint: RetryHint,
-    /// The time for which there has been a queue, less the time for which there has been none. So a
-    /// short lull buys only a short grace, and a load right at capacity does not get a whole new one.
-    strain: Span,
+    /// Of all its queues together.
+    strain: Strain,
     swept_at: Monotonic,
     /// Until then its queues are the backlog of an outage.
     excused_until: Monotonic,
@@ -79,18 +101,26 @@ pub struct Admission<T> {
 impl<T> Admission<T> {
     /// `lanes` are those of the whole cluster.
     pub fn new(profile: Profile, requests_max: usize, groups: u32, lanes: usize) -> Self {
+        let queue = |_| Queue {
+            requests: FairQueue::default(),
+            strain: Strain::default(),
+            excused_until: Monotonic::ZERO,
+        };
         Self {
             profile,
             requests_max,
+            weight_max: (requests_max / HEAVIEST_SHARE) as u32,
+            free: free_within(requests_max, UNDER_WAY_FREE),
             free_in_window: (FREE_FOR_A_LEADER / lanes.max(1)).max(FREE_IN_WINDOW_MIN),
-            windows: (0..groups).map(|_| Window::default()).collect(),
-            queues: (0..groups).map(|_| FairQueue::default()).collect(),
+            windows: (0..2 * groups).map(|_| Window::default()).collect(),
+            queues: (0..2 * groups).map(queue).collect(),
             waiting: VecDeque::new(),
-            under_way: 0,
-            queued: 0,
+            stuck: Default::default(),
+            all: Share::default(),
+            requests_queued: 0,
             shares: Shares::default(),
             hint: RetryHint::default(),
-            strain: Span::ZERO,
+            strain: Strain::default(),
             swept_at: Monotonic::ZERO,
             excused_until: Monotonic::ZERO,
             roomy_until: Monotonic::ZERO,
@@ -98,43 +128,49 @@ impl<T> Admission<T> {
         }
     }
 
-    pub fn queued(&self) -> usize {
-        self.queued
+    #[inline(always)]
+    pub fn requests_queued(&self) -> usize {
+        self.requests_queued
     }
 
-    fn is_overloaded(&self) -> bool {
-        self.strain >= WAIT_MAX
+    #[inline(always)]
+    pub fn seat(&self, window: WindowId, weight: usize) -> Seat {
+        let weight = NonZeroU32::new((weight as u32).min(self.weight_max));
+        Seat { window, weight: weight.unwrap_or(NonZeroU32::MIN) }
     }
 
-    /// For a request that was sent `waited` ago. `kept` is all that the lane has besides the queues.
+    /// For a request that was sent `waited` ago. `kept` is the requests that the lane has besides the queues.
     #[inline]
     pub fn decide(
         &mut self,
         now: Monotonic,
-        group: GroupId,
+        window: WindowId,
         token: TokenId,
         waited: Span,
         kept: usize,
     ) -> AdmissionDecision {
         let most = if now < self.roomy_until { 2 * self.requests_max } else { self.requests_max };
-        let (queued, room) =
-            (self.queues[group as usize].weight(), most.saturating_sub(kept + self.queued));
+        let (queued, room) = (self.queued_in(window), most.saturating_sub(kept + self.all.queued));
         if waited > WAIT_MAX {
             return AdmissionDecision::Refuse(Overload::Waited);
         }
         // The rest of the room is for leaders that work.
-        if queued >= room && self.is_stalled(now, group) && !self.is_light(token) {
+        if (queued >= room || self.stuck.1.held() >= room * STUCK_PER_ROOM)
+            && (self.windows[window.index()].is_stuck || self.is_stalled(now, window))
+            && !self.is_light(token)
+        {
             return AdmissionDecision::Refuse(Overload::SlowLeader);
         }
-        if self.shares.of(token).held() >= room * HELD_PER_ROOM {
-            return AdmissionDecision::Refuse(Overload::Full);
-        }
-        if kept >= self.requests_max {
-            AdmissionDecision::Queue
-        } else if queued == 0 && self.has_room(now, group) || self.may_pass(group, token) {
+        // One that can start needs none of the room that the queues have taken.
+        let (share, unkept) = (self.shares.of(token), self.requests_max.saturating_sub(kept));
+        if share.under_way < unkept * HELD_PER_ROOM
+            && (queued == 0 && self.has_room(now, window) || self.may_pass(window, token))
+        {
             AdmissionDecision::Start
-        } else {
+        } else if share.held() < room * HELD_PER_ROOM {
             AdmissionDecision::Queue
+        } else {
+            AdmissionDecision::Refuse(Overload::Full)
         }
     }
 
@@ -142,43 +178,47 @@ impl<T> Admission<T> {
         self.shares.is_light(token)
     }
 
-    /// What one token has under way does not hold up the others, until they have a third as many.
-    fn may_pass(&self, group: GroupId, token: TokenId) -> bool {
-        self.shares.is_crowded_out(token, self.under_way)
-            && self.queues[group as usize].weight_of(token) == 0
+    /// What one token has under way does not hold up the others, until they have a third as much.
+    fn may_pass(&self, window: WindowId, token: TokenId) -> bool {
+        self.shares.is_crowded_out(token, self.all.under_way)
+            && self.queues[window.index()].requests.weight_of(token) == 0
     }
 
-    pub fn queue(&mut self, sent: Monotonic, group: GroupId, token: TokenId, item: T) {
-        let queue = &mut self.queues[group as usize];
-        if queue.weight() == 0 {
-            self.waiting.push_back(group);
+    #[inline(always)]
+    fn queued_in(&self, window: WindowId) -> usize {
+        self.queues[window.index()].requests.weight()
+    }
+
+    fn share_of(&self, window: WindowId) -> Share {
+        Share {
+            under_way: self.windows[window.index()].under_way(),
+            queued: self.queued_in(window),
         }
-        queue.push(token, 1, (sent, item));
-        self.queued += 1;
-        self.shares.change(token, |it| it.queued += 1);
+    }
+
+    pub fn queue(&mut self, sent: Monotonic, seat: Seat, token: TokenId, item: T) {
+        if self.queued_in(seat.window) == 0 {
+            self.waiting.push_back(seat.window);
+        }
+        self.queues[seat.window.index()].requests.push(token, seat.weight(), (sent, seat, item));
+        self.requests_queued += 1;
+        self.change(token, |it| it.queued += seat.weight());
     }
 
     /// A queued request that may now start.
-    pub fn next(&mut self, now: Monotonic) -> Option<(GroupId, TokenId, T)> {
+    pub fn next(&mut self, now: Monotonic) -> Option<(Seat, TokenId, T)> {
         for _ in 0..self.waiting.len() {
-            let group = self.waiting.pop_front()?;
-            let next =
-                if self.has_room(now, group) { self.queues[group as usize].pop() } else { None };
-            self.end_turn_of(group);
-            if let Some((token, (_, item))) = next {
-                self.queued -= 1;
-                self.shares.change(token, |it| it.queued -= 1);
-                return Some((group, token, item));
+            let window = self.waiting.pop_front()?;
+            let has_room = self.has_room(now, window);
+            let next = if has_room { self.queues[window.index()].requests.pop() } else { None };
+            self.end_turn_of(window);
+            if let Some((token, (_, seat, item))) = next {
+                self.requests_queued -= 1;
+                self.change(token, |it| it.queued -= seat.weight());
+                return Some((seat, token, item));
             }
         }
         None
-    }
-
-    /// Due before each sweep. It goes by who is gone, since a leader that is only overloaded may stand still too.
-    pub fn expect_backlog(&mut self, now: Monotonic, is_leaderless: impl Fn(GroupId) -> bool) {
-        if self.is_outage_of(is_leaderless) {
-            self.excused_until = now + AFTERMATH;
-        }
     }
 
     /// At a high rate a lane fills before a failover ends. A refused request would come back much later than one that waits here.
@@ -194,100 +234,169 @@ impl<T> Admission<T> {
         }
         let (earlier, at) = self.new_leaders;
         self.new_leaders = (count + if now - at < WAIT_MAX { earlier } else { 0 }, now);
-        if self.new_leaders.0 * OUTAGE_SHARE > self.windows.len() {
+        if self.new_leaders.0 * OUTAGE_SHARE > self.windows.len() / 2 {
             (self.excused_until, self.new_leaders.0) = (now + AFTERMATH, 0);
         }
     }
 
+    /// A new leader begins with a backlog and cold caches. If it is ours, every request that comes here for it is slow.
+    pub fn expect_slow_start(&mut self, now: Monotonic, group: GroupId, is_ours: bool) {
+        for window in [false, true].map(|is_read| WindowId::new(group, is_read)) {
+            self.queues[window.index()].excused_until = now + AFTERMATH;
+        }
+        if is_ours {
+            self.excused_until = now + AFTERMATH;
+        }
+    }
+
     /// Gives up the queued requests that may wait no longer. Due every few milliseconds.
-    pub fn sweep(&mut self, now: Monotonic, mut refuse: impl FnMut(T, Refusal)) {
-        let is_excused =
-            now < self.excused_until || self.is_outage_of(|it| self.is_stalled(now, it));
+    pub fn sweep(
+        &mut self,
+        now: Monotonic,
+        is_leaderless: impl Fn(GroupId) -> bool,
+        mut refuse: impl FnMut(T, Refusal),
+    ) {
+        let is_excused = self.find_stuck(now, is_leaderless) || now < self.excused_until;
+        // Nor is a pause of this node an overload.
+        let (since, most) = (std::mem::replace(&mut self.swept_at, now), self.profile.silence);
+        self.shares.note_peak(now - since);
         let mut is_strained = false;
         for _ in 0..self.waiting.len() {
-            let group = self.waiting.pop_front().expect("it was counted");
+            let window = self.waiting.pop_front().expect("it was counted");
+            let Queue { requests, strain, excused_until } = &mut self.queues[window.index()];
             // A failover is no overload, and what waits for one may wait as long as a burst.
-            let cause = match (self.is_stalled(now, group), self.is_overloaded()) {
+            let cause = match (self.windows[window.index()].is_stuck, strain.is_overload(since)) {
                 (true, _) => Overload::SlowLeader,
                 (false, true) => Overload::Lasting,
                 (false, false) => Overload::Waited,
             };
-            is_strained |= cause != Overload::SlowLeader && !is_excused;
-            for token in Vec::from_iter(self.queues[group as usize].tokens()) {
-                let is_shed = cause == Overload::Lasting && !self.is_light(token);
-                let is_over = |it: &(Monotonic, T)| is_shed || now - it.0 > WAIT_MAX;
-                for (_, item) in self.queues[group as usize].drain_while(token, is_over) {
-                    self.queued -= 1;
-                    self.shares.change(token, |it| it.queued -= 1);
+            if cause != Overload::SlowLeader && !is_excused && now >= *excused_until {
+                strain.add(since, now, most);
+                is_strained = true;
+            }
+            for token in Vec::from_iter(requests.tokens()) {
+                let is_shed = cause == Overload::Lasting && !self.shares.is_light(token);
+                for (_, seat, item) in
+                    requests.drain_while(token, |it| is_shed || now - it.0 > WAIT_MAX)
+                {
+                    self.requests_queued -= 1;
+                    self.all.queued -= seat.weight();
+                    self.shares.change(token, |it| it.queued -= seat.weight());
                     let retry_after =
                         if is_shed { self.hint.refuse(now) } else { Overload::RETRY_AFTER };
                     refuse(item, Refusal::Overloaded { cause, retry_after });
                 }
             }
-            self.end_turn_of(group);
+            self.end_turn_of(window);
         }
-        let passed = now - std::mem::replace(&mut self.swept_at, now);
-        self.strain = match is_strained {
-            // Nor is a pause of this node.
-            true => (self.strain + passed.min(self.profile.silence)).min(WAIT_MAX * 2),
-            false => (self.strain - passed).max(Span::ZERO),
-        };
+        if is_strained {
+            self.strain.add(since, now, most);
+        }
+        let free = UNDER_WAY_FREE / if self.strain.at(now) > most { 2 } else { 1 };
+        self.free = free_within(self.requests_max, free);
     }
 
-    /// What is stuck behind leaders that are gone takes the free places, and blocks other groups' readers.
-    /// The queues for the leaders that work then say nothing of the load.
-    fn is_outage_of(&self, is_gone: impl Fn(GroupId) -> bool) -> bool {
-        let gone = self.waiting.iter().filter(|&&group| is_gone(group));
-        let held = |&group: &GroupId| {
-            self.windows[group as usize].under_way() + self.queues[group as usize].weight()
-        };
-        gone.map(held).sum::<usize>() * OUTAGE_SHARE > self.under_way + self.queued
+    /// Only a window that has come to have a queue is looked at. Returns whether there is an outage: what is
+    /// stuck blocks other groups' readers, so the queues for the leaders that work then say nothing of the load.
+    fn find_stuck(&mut self, now: Monotonic, is_leaderless: impl Fn(GroupId) -> bool) -> bool {
+        let (mut stuck, _) = std::mem::take(&mut self.stuck);
+        stuck.extend(self.waiting.iter().filter(|it| !self.windows[it.index()].is_stuck));
+        let (mut held, mut in_outage, mut leaderless) = (Share::default(), 0, 0);
+        stuck.retain(|&window| {
+            let (share, has_no_leader) = (self.share_of(window), is_leaderless(window.group()));
+            let is_stuck = share.held() > 0 && (has_no_leader || self.is_stalled(now, window));
+            self.windows[window.index()].is_stuck = is_stuck;
+            if is_stuck {
+                (held.under_way, held.queued) =
+                    (held.under_way + share.under_way, held.queued + share.queued);
+                in_outage += if share.queued > 0 { share.held() } else { 0 };
+                leaderless += if share.queued > 0 && has_no_leader { share.held() } else { 0 };
+            }
+            is_stuck
+        });
+        self.stuck = (stuck, held);
+        // A leader that is only overloaded may stand still too, and leaves no backlog to be excused.
+        if leaderless * OUTAGE_SHARE > self.all.held() {
+            self.excused_until = now + AFTERMATH;
+        }
+        in_outage * OUTAGE_SHARE > self.all.held()
     }
 
-    fn end_turn_of(&mut self, group: GroupId) {
-        if self.queues[group as usize].weight() > 0 {
-            self.waiting.push_back(group);
+    fn end_turn_of(&mut self, window: WindowId) {
+        if self.queued_in(window) > 0 {
+            self.waiting.push_back(window);
         }
+    }
+
+    #[inline(always)]
+    fn change(&mut self, token: TokenId, change: impl Fn(&mut Share)) {
+        change(&mut self.all);
+        self.shares.change(token, change);
     }
 
     #[inline]
-    pub fn start(&mut self, now: Monotonic, group: GroupId, token: TokenId) {
-        self.shares.change(token, |it| it.under_way += 1);
-        self.windows[group as usize].start(now);
-        self.under_way += 1;
+    pub fn start(&mut self, now: Monotonic, seat: Seat, token: TokenId) {
+        self.change(token, |it| it.under_way += seat.weight());
+        self.windows[seat.window.index()].start(now, seat.weight());
     }
 
     /// Its leaders have done their part. A wait for the clocks costs nothing, however long it is.
     #[inline]
-    pub fn finish(&mut self, now: Monotonic, group: GroupId, token: TokenId) {
-        self.shares.change(token, |it| it.under_way -= 1);
-        self.windows[group as usize].finish(now, self.profile.admitted_latency);
+    pub fn finish(&mut self, now: Monotonic, seat: Seat, token: TokenId) {
+        self.change(token, |it| it.under_way -= seat.weight());
+        self.windows[seat.window.index()].finish(now, seat.weight(), self.profile.admitted_latency);
         self.hint.count_answer(now);
-        self.under_way -= 1;
     }
 
     /// It leaves the window, and says nothing of what the leader can do.
-    pub fn abandon(&mut self, group: GroupId, token: TokenId) {
-        self.shares.change(token, |it| it.under_way -= 1);
-        self.windows[group as usize].abandon();
-        self.under_way -= 1;
+    pub fn abandon(&mut self, seat: Seat, token: TokenId) {
+        self.change(token, |it| it.under_way -= seat.weight());
+        self.windows[seat.window.index()].abandon(seat.weight());
     }
 
+    /// It has turned out to wait for that group, and so must not fill another's window.
+    pub fn blame(&mut self, now: Monotonic, seat: &mut Seat, group: GroupId) {
+        let window = WindowId::new(group, seat.window.is_read());
+        if window != seat.window {
+            self.windows[seat.window.index()].abandon(seat.weight());
+            self.windows[window.index()].start(now, seat.weight());
+            seat.window = window;
+        }
+    }
+
+    /// A read counts its leader's writes too. A write need not count the reads, which may all wait for one wallet.
     #[inline]
-    fn has_room(&mut self, now: Monotonic, group: GroupId) -> bool {
-        let free =
-            if self.strain > self.profile.silence { UNDER_WAY_FREE / 2 } else { UNDER_WAY_FREE };
-        // Under a small limit some of it is left for the queues, which the simulator then reaches.
-        self.under_way < free.min(self.requests_max.div_ceil(2))
-            && self.windows[group as usize].under_way() < self.free_in_window
-            || self.windows[group as usize].has_room(now, self.profile.admitted_latency)
+    fn has_room(&mut self, now: Monotonic, window: WindowId) -> bool {
+        let (own, twin) = (&self.windows[window.index()], &self.windows[window.twin().index()]);
+        let in_window = own.under_way() + usize::from(window.is_read()) * twin.under_way();
+        let elsewhere = if own.is_stuck { 0 } else { self.stuck.1.under_way };
+        self.all.under_way < self.free + elsewhere && in_window < self.free_in_window
+            || !self.is_full(now, window)
     }
 
-    pub fn is_full(&mut self, now: Monotonic, group: GroupId) -> bool {
-        !self.windows[group as usize].has_room(now, self.profile.admitted_latency)
+    pub fn is_full(&mut self, now: Monotonic, window: WindowId) -> bool {
+        let ((own, own_size), (twin, twin_size)) =
+            (self.filling(now, window), self.filling(now, window.twin()));
+        own + twin >= own_size + twin_size && (window.is_read() || own >= own_size)
     }
 
-    fn is_stalled(&self, now: Monotonic, group: GroupId) -> bool {
-        self.windows[group as usize].is_stalled(now, self.profile.silence)
+    /// In 1,024ths. By Little's law this is how long its requests take, as a part of the target.
+    pub fn fullness(&mut self, now: Monotonic, window: WindowId) -> usize {
+        let (under_way, size) = self.filling(now, window);
+        (under_way << 10) / size
     }
+
+    fn filling(&mut self, now: Monotonic, window: WindowId) -> (usize, usize) {
+        let window = &mut self.windows[window.index()];
+        (window.under_way(), window.size(now, self.profile.admitted_latency))
+    }
+
+    fn is_stalled(&self, now: Monotonic, window: WindowId) -> bool {
+        self.windows[window.index()].is_stalled(now, self.profile.silence)
+    }
+}
+
+/// Under a small limit some of it is left for the queues, which the simulator then reaches.
+fn free_within(requests_max: usize, free: usize) -> usize {
+    free.min(requests_max.div_ceil(2))
 }

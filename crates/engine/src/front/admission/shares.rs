@@ -1,10 +1,13 @@
-//! How many of a lane's requests each token has, so that an overload falls on those that cause it.
+//! How much of a lane's weight each token has, so that an overload falls on those that cause it.
 
 use meridian_protocol::ports::TokenId;
+use meridian_time::Span;
 use rustc_hash::FxHashMap;
 
 /// Counts up to this say nothing of who causes an overload.
 const FEW: usize = 8;
+/// A peak fades to about a third in this time.
+const PEAK_LIFE: Span = Span::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 pub struct Share {
@@ -26,6 +29,8 @@ pub struct Shares {
     last: (TokenId, Share),
     /// If its share falls below another's, that one takes its place with its next change.
     heaviest: (TokenId, Share),
+    /// The most that a token has lately held. A flood that comes in bursts holds little between them.
+    peak: (TokenId, usize),
 }
 
 impl Shares {
@@ -57,9 +62,19 @@ impl Shares {
         }
     }
 
-    /// Whether another token holds over twice as many.
+    /// Due at each sweep, before anything is shed.
+    pub fn note_peak(&mut self, passed: Span) {
+        let faded = self.peak.1 as i64 * passed.min(PEAK_LIFE).as_micros() / PEAK_LIFE.as_micros();
+        self.peak.1 = self.peak.1.saturating_sub(1 + faded as usize);
+        if self.heaviest.1.held() >= self.peak.1 {
+            self.peak = (self.heaviest.0, self.heaviest.1.held());
+        }
+    }
+
+    /// Whether another token holds over twice as much, or lately did.
     pub fn is_light(&self, token: TokenId) -> bool {
-        2 * (self.of(token).held() + FEW) < self.heaviest.1.held()
+        let peak = if self.peak.0 == token { 0 } else { self.peak.1 };
+        2 * (self.of(token).held() + FEW) < self.heaviest.1.held().max(peak)
     }
 
     /// Whether it is light, beside a token that has over three quarters of all that is under way.

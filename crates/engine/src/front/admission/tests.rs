@@ -6,6 +6,10 @@ const MILLISECOND: Span = Span::from_millis(1);
 const REQUESTS_MAX: usize = 32_768;
 const QUIET: TokenId = 9;
 
+fn writes_of(group: GroupId) -> WindowId {
+    WindowId::new(group, false)
+}
+
 struct Scene {
     now: Monotonic,
     admission: Admission<(GroupId, Monotonic)>,
@@ -41,7 +45,7 @@ impl Scene {
     }
 
     fn start(&mut self, group: GroupId, token: TokenId, came: Monotonic) {
-        self.admission.start(self.now, group, token);
+        self.admission.start(self.now, self.admission.seat(writes_of(group), 1), token);
         self.under_way[group as usize].push_back((came, self.now + self.commit, token));
     }
 
@@ -51,22 +55,23 @@ impl Scene {
             self.now += MILLISECOND;
             let (now, waited) = (self.now, Span::ZERO);
             for group in 0..2 {
+                let seat = self.admission.seat(writes_of(group), 1);
                 for _ in 0..self.capacity[group as usize] {
                     let under_way = &mut self.under_way[group as usize];
                     let Some((came, _, token)) = under_way.pop_front_if(|it| it.1 <= now) else {
                         break;
                     };
-                    self.admission.finish(now, group, token);
+                    self.admission.finish(now, seat, token);
                     self.quiet_served += usize::from(token == QUIET);
                     self.served.push((group, now - came));
                 }
                 let loud = (0..self.tokens as TokenId).cycle().take(offered[group as usize]);
                 for token in loud.chain(std::iter::repeat_n(QUIET, self.quiet[group as usize])) {
-                    match self.admission.decide(now, group, token, waited, self.admission.under_way)
-                    {
+                    let kept = self.admission.all.under_way;
+                    match self.admission.decide(now, seat.window, token, waited, kept) {
                         AdmissionDecision::Start => self.start(group, token, now),
                         AdmissionDecision::Queue => {
-                            self.admission.queue(now, group, token, (group, now))
+                            self.admission.queue(now, seat, token, (group, now))
                         }
                         AdmissionDecision::Refuse(cause) => {
                             self.refused.push((group, Span::ZERO, cause))
@@ -74,7 +79,7 @@ impl Scene {
                     }
                 }
             }
-            while let Some((group, token, (_, came))) = self.admission.next(now) {
+            while let Some((_, token, (group, came))) = self.admission.next(now) {
                 self.start(group, token, came);
             }
             if millisecond % 10 == 0 {
@@ -84,9 +89,13 @@ impl Scene {
                     };
                     self.refused.push((group, now - came, cause));
                 };
-                self.admission.sweep(now, refuse);
+                self.admission.sweep(now, |_| false, refuse);
             }
         }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.admission.strain.is_overload(self.now)
     }
 
     fn slowest(&self, group: GroupId) -> Span {
@@ -163,7 +172,7 @@ fn overload_ends_with_its_cause_though_commits_take_longer_than_the_target() {
     scene.run(1_000, [30; 2]);
     scene.capacity = [10; 2];
     scene.run(2_000, [30; 2]);
-    assert!(scene.admission.is_overloaded());
+    assert!(scene.is_overloaded());
     scene.capacity = [50; 2];
     scene.run(1_000, [30; 2]);
     scene.run(1_000, [30; 2]);
@@ -200,7 +209,7 @@ fn a_dead_leader_fills_only_its_own_window() {
     scene.run(4_000, [40; 2]);
     assert!(scene.slowest(1) <= MILLISECOND * 10, "{}", scene.slowest(1));
     assert!(scene.refused.iter().all(|it| (it.0, it.2) == (0, Overload::SlowLeader)));
-    assert!(!scene.refused.is_empty() && !scene.admission.is_overloaded());
+    assert!(!scene.refused.is_empty() && !scene.is_overloaded());
 }
 
 #[test]
@@ -222,7 +231,7 @@ fn nothing_is_refused_for_a_failover() {
     assert!(scene.refused.is_empty());
     scene.capacity[0] = 50;
     scene.run(2_000, [20; 2]);
-    assert_eq!((scene.refused.len(), scene.admission.queued()), (0, 0));
+    assert_eq!((scene.refused.len(), scene.admission.requests_queued()), (0, 0));
 }
 
 #[test]
@@ -230,7 +239,7 @@ fn a_full_lane_queues_as_many_again_for_a_second_after_a_peer_has_fallen_silent(
     let mut admission = Admission::<()>::new(Profile::ONE_REGION, 1_000, 2, 1);
     admission.make_room(Monotonic::ZERO);
     let mut decide = |millis, kept| {
-        admission.decide(Monotonic::ZERO + MILLISECOND * millis, 0, 0, Span::ZERO, kept)
+        admission.decide(Monotonic::ZERO + MILLISECOND * millis, writes_of(0), 0, Span::ZERO, kept)
     };
     assert!(matches!(decide(999, 999), AdmissionDecision::Start));
     assert!(matches!(decide(999, 1_000), AdmissionDecision::Queue));
@@ -246,10 +255,119 @@ fn a_queue_is_no_overload_just_after_a_third_of_the_groups_have_changed_leader()
         admission.count_new_leaders(at(0), new_leaders[0]);
         admission.count_new_leaders(at(10), new_leaders[1]);
         for now in (10..1_500).step_by(10).map(at) {
-            admission.queue(now, 0, 0, ());
-            admission.sweep(now, |(), _| {});
+            admission.queue(now, admission.seat(writes_of(0), 1), 0, ());
+            admission.sweep(now, |_| false, |(), _| {});
         }
-        admission.is_overloaded()
+        admission.strain.is_overload(at(1_490))
     };
     assert!(is_overloaded_after([9, 0]) && !is_overloaded_after([9, 9]));
+}
+
+/// The healthy leader gets its requests in bursts, which are larger than its window and wait for a few milliseconds.
+#[test]
+fn a_queue_for_a_slow_leader_sheds_no_other_queue() {
+    let mut scene = Scene::new();
+    scene.capacity[0] = 5;
+    scene.run(3_000, [30, 0]);
+    for _ in 0..20 {
+        scene.run(1, [30, 600]);
+        assert!(scene.refused.iter().all(|it| it.0 == 0));
+        scene.run(500, [30, 0]);
+        assert!(!scene.refused.is_empty() && scene.refused.iter().all(|it| it.0 == 0));
+        assert_eq!(scene.served.iter().filter(|it| it.0 == 1).count(), 600);
+    }
+}
+
+#[test]
+fn a_queue_that_fills_the_lane_keeps_out_nothing_that_could_start() {
+    let mut scene = Scene::new();
+    scene.capacity[0] = 5;
+    scene.run(900, [500, 1]);
+    assert!(scene.refused.iter().any(|it| it.2 == Overload::Full));
+    assert!(scene.refused.iter().all(|it| it.0 == 0));
+}
+
+/// Returns how many it has started, all at one instant.
+fn start_all(admission: &mut Admission<()>, now: Monotonic, seat: Seat, token: TokenId) -> usize {
+    let start = || {
+        let decision = admission.decide(now, seat.window, token, Span::ZERO, 0);
+        matches!(decision, AdmissionDecision::Start).then(|| admission.start(now, seat, token))
+    };
+    std::iter::from_fn(start).count()
+}
+
+#[test]
+fn a_lane_starts_fewer_requests_the_more_legs_they_have() {
+    let started = [2, 16, 64].map(|legs| {
+        let mut admission = Admission::new(Profile::ONE_REGION, REQUESTS_MAX, 1, 1);
+        let seat =
+            admission.seat(writes_of(0), meridian_model::limits::weight_of_write(legs, false, 0));
+        start_all(&mut admission, Monotonic::ZERO, seat, 0)
+    });
+    assert_eq!(started, [8_192, 1_171, 265]);
+}
+
+#[test]
+fn reads_that_wait_for_a_wallet_keep_out_none_of_their_leaders_writes() {
+    let (mut admission, now) =
+        (Admission::new(Profile::ONE_REGION, REQUESTS_MAX, 1, 32), Monotonic::ZERO);
+    let [write, read] = [false, true].map(|it| admission.seat(WindowId::new(0, it), 1));
+    let started = [read, write, read].map(|it| start_all(&mut admission, now, it, 0));
+    assert_eq!(started, [FREE_IN_WINDOW_MIN, FREE_IN_WINDOW_MIN, 0]);
+}
+
+#[test]
+fn what_waits_for_many_groups_without_leaders_leaves_the_others_their_room() {
+    let (mut admission, now) =
+        (Admission::new(Profile::ACROSS_REGIONS, REQUESTS_MAX, 37, 108), Monotonic::ZERO);
+    for number in 0..100_000 {
+        let seat = admission.seat(writes_of(1 + number % 36), 1);
+        match admission.decide(now, seat.window, 0, Span::ZERO, admission.all.under_way) {
+            AdmissionDecision::Start => admission.start(now, seat, 0),
+            AdmissionDecision::Queue => admission.queue(now, seat, 0, ()),
+            AdmissionDecision::Refuse(cause) => assert_eq!(cause, Overload::SlowLeader),
+        }
+        if number % 1_000 == 0 {
+            admission.sweep(now, |group| group > 0, |(), _| {});
+        }
+    }
+    let healthy = admission.seat(writes_of(0), 1);
+    assert_eq!(start_all(&mut admission, now, healthy, 0), FREE_IN_WINDOW_MIN);
+}
+
+#[test]
+fn a_request_counts_against_the_slowest_of_its_leaders() {
+    let mut scene = Scene::new();
+    scene.capacity[0] = 5;
+    scene.run(2_000, [30; 2]);
+    for groups in [[0, 1], [1, 0]] {
+        let window =
+            scene.admission.slowest(scene.now, groups.into_iter().map(|it| (it, 1)), false);
+        assert_eq!(window.map(WindowId::group), Some(0));
+    }
+}
+
+#[test]
+fn the_queue_for_a_new_leader_is_no_overload_at_first() {
+    let mut scene = Scene::new();
+    scene.admission.expect_slow_start(scene.now, 0, false);
+    scene.run(2_500, [55; 2]);
+    let lasting = |group| scene.refused.iter().any(|it| (it.0, it.2) == (group, Overload::Lasting));
+    assert_eq!([lasting(0), lasting(1)], [false, true]);
+    scene.run(2_000, [55; 2]);
+    assert!(scene.refused.iter().any(|it| (it.0, it.2) == (0, Overload::Lasting)));
+}
+
+#[test]
+fn a_flood_that_comes_in_bursts_is_still_the_cause_between_them() {
+    let mut shares = Shares::default();
+    shares.change(QUIET, |it| it.under_way = 1_500);
+    shares.change(0, |it| (it.under_way, it.queued) = (2_500, 20_000));
+    shares.note_peak(MILLISECOND * 10);
+    shares.change(0, |it| it.queued = 0);
+    let mut are_light_after = |millis| {
+        (0..millis / 10).for_each(|_| shares.note_peak(MILLISECOND * 10));
+        [0, QUIET].map(|it| shares.is_light(it))
+    };
+    assert_eq!([are_light_after(500), are_light_after(3_000)], [[false, true], [false; 2]]);
 }

@@ -1,10 +1,60 @@
-//! How many requests may be under way for one leader: as many as it lately finished in the target
-//! time. By Little's law they then take about that time, whatever it is that is slow.
+//! How much may be under way for one leader: as much as it lately finished in the target time. By
+//! Little's law requests then take about that time, whatever it is that is slow.
+//!
+//! All of it is in [weight](meridian_model::Request::weight).
 
+use std::num::NonZeroU32;
+
+use meridian_model::GroupId;
 use meridian_time::{Monotonic, Span};
 
 /// What a leader that has finished nothing may have, so that it can show what it does.
-const REQUESTS_MIN: usize = 8;
+const WEIGHT_MIN: usize = 8;
+
+/// Each leader has a window for its writes and one for its reads.
+#[derive(Clone, Copy, PartialEq)]
+pub struct WindowId(u32);
+
+impl WindowId {
+    #[inline(always)]
+    pub fn new(group: GroupId, is_read: bool) -> Self {
+        Self(2 * group + u32::from(is_read))
+    }
+
+    pub fn group(self) -> GroupId {
+        self.0 / 2
+    }
+
+    #[inline(always)]
+    pub fn is_read(self) -> bool {
+        self.0 % 2 == 1
+    }
+
+    #[inline(always)]
+    pub(super) fn index(self) -> usize {
+        self.0 as usize
+    }
+
+    /// The same leader's other one.
+    #[inline(always)]
+    pub(super) fn twin(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+}
+
+/// A request's place in a window.
+#[derive(Clone, Copy)]
+pub struct Seat {
+    pub window: WindowId,
+    pub(super) weight: NonZeroU32,
+}
+
+impl Seat {
+    #[inline(always)]
+    pub(super) fn weight(self) -> usize {
+        self.weight.get() as usize
+    }
+}
 
 #[derive(Default)]
 pub struct Window {
@@ -15,15 +65,18 @@ pub struct Window {
     period_ends: Monotonic,
     /// When it last finished a request, or was given one while it had none.
     progress_at: Monotonic,
+    /// As of the last sweep: its group has no leader, or one that finishes nothing.
+    pub is_stuck: bool,
 }
 
 impl Window {
     #[inline]
-    pub fn has_room(&mut self, now: Monotonic, target: Span) -> bool {
+    pub fn size(&mut self, now: Monotonic, target: Span) -> usize {
         self.age(now, target);
-        self.under_way < self.earned.max(self.finished) + REQUESTS_MIN
+        self.earned.max(self.finished) + WEIGHT_MIN
     }
 
+    #[inline(always)]
     pub fn under_way(&self) -> usize {
         self.under_way
     }
@@ -34,23 +87,23 @@ impl Window {
     }
 
     #[inline]
-    pub fn start(&mut self, now: Monotonic) {
+    pub fn start(&mut self, now: Monotonic, weight: usize) {
         if self.under_way == 0 {
             self.progress_at = now;
         }
-        self.under_way += 1;
+        self.under_way += weight;
     }
 
     #[inline]
-    pub fn finish(&mut self, now: Monotonic, target: Span) {
+    pub fn finish(&mut self, now: Monotonic, weight: usize, target: Span) {
         self.age(now, target);
-        (self.finished, self.progress_at) = (self.finished + 1, now);
-        self.abandon();
+        (self.finished, self.progress_at) = (self.finished + weight, now);
+        self.abandon(weight);
     }
 
     #[inline]
-    pub fn abandon(&mut self) {
-        self.under_way -= 1;
+    pub fn abandon(&mut self, weight: usize) {
+        self.under_way -= weight;
     }
 
     #[inline]

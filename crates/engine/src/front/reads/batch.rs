@@ -1,7 +1,7 @@
 //! Small reads that share one timestamp, and the distinct wallets that they need of each group.
 
 use meridian_model::{GroupId, WalletId, fetch_all, fetch_each, prefetch_end};
-use meridian_protocol::wire::{CallId, ReadMode, Sequence, Slice};
+use meridian_protocol::wire::{CallId, FrontRound, ReadMode, Sequence, Slice};
 use meridian_time::{Monotonic, Timestamp};
 
 use crate::front::Admitted;
@@ -73,6 +73,8 @@ struct Place {
 pub struct GroupSlice {
     pub part: Part,
     pub unanswered: u16,
+    /// For its first sending.
+    pub round: Option<FrontRound>,
 }
 
 /// A read that waits at the gate, and the place of a wallet of it that does not exist.
@@ -223,7 +225,11 @@ impl Batch {
             Some(slice) if slice.part.group == group => slice.unanswered += 1,
             _ => {
                 *hint = self.slices.len() as u16;
-                self.slices.push(GroupSlice { part: Part::new(group, false), unanswered: 1 });
+                self.slices.push(GroupSlice {
+                    part: Part::new(group, false),
+                    unanswered: 1,
+                    round: None,
+                });
             }
         }
         *hint

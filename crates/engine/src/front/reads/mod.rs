@@ -130,7 +130,19 @@ impl Front {
             lane.turn.counters.reads_shared += batch.shared() as u64;
             let is_leased = batch.kind == Kind::Leased;
             let id = self.reads.insert(lane, batch);
+            if !is_leased && lane.turn.config.topology.regions > 1 {
+                self.begin_rounds(lane, id);
+            }
             self.seek_stamp(lane, id, is_leased);
+        }
+    }
+
+    /// The followers' answers are on their way while the batch waits for its stamp.
+    fn begin_rounds(&mut self, lane: &mut Lane, id: CallId) {
+        for slice in &mut self.reads.batches.get(id).expect("it was just inserted").slices {
+            let group = slice.part.group;
+            let leader = lane.peers.routes.leader(group);
+            slice.round = leader.and_then(|it| self.rounds.join(lane, (id, group), it));
         }
     }
 
@@ -147,17 +159,11 @@ impl Front {
                 self.fail_read(lane, (id, read), refusal.into());
             }
         }
-        self.send_slices(lane, id, true, |_| true);
+        self.send_slices(lane, id, |_| true);
     }
 
-    /// Only a first sending may share a [round](super::rounds), which must begin after its reads did.
-    fn send_slices(
-        &mut self,
-        lane: &mut Lane,
-        id: CallId,
-        is_first: bool,
-        is_due: impl Fn(usize) -> bool,
-    ) {
+    /// Only a first sending names its [round](super::rounds). A later one may be because that round's messages were lost.
+    fn send_slices(&mut self, lane: &mut Lane, id: CallId, is_due: impl Fn(usize) -> bool) {
         let Some(batch) = self.reads.batches.get(id) else { return };
         let is_strong = batch.kind == Kind::Strong && lane.turn.keeps(Safeguard::ReadRound);
         let (stamp, deadline) = (batch.stamp, batch.deadline);
@@ -169,8 +175,7 @@ impl Front {
             }
             slice.part.sent = lane.peers.route(&lane.turn, group).map(|to| {
                 if is_strong {
-                    let round = is_first.then(|| self.rounds.join(lane, (id, group), to));
-                    question.how = ReadMode::Strong(round.flatten());
+                    question.how = ReadMode::Strong(slice.round.take());
                 }
                 let query = Query::Slice(question);
                 let ask = LedgerMessage::Ask { call: id, stamp, deadline, query, token: 0 };
@@ -357,7 +362,7 @@ impl Front {
             );
         } else if batch.stage == Stage::Early {
             batch.stage = Stage::Asking;
-            self.send_slices(lane, id, true, |_| true);
+            self.send_slices(lane, id, |_| true);
         }
         self.reads.drop_if_finished(id);
     }
@@ -406,7 +411,7 @@ impl Front {
         let has_failed = !failed.is_empty();
         failed.into_iter().for_each(|(read, failure)| self.fail_read(lane, read, failure));
         for (id, are_due) in due {
-            self.send_slices(lane, id, false, |slice| are_due[slice]);
+            self.send_slices(lane, id, |slice| are_due[slice]);
         }
         self.reads.batches.tidy();
         (resent, has_failed)

@@ -17,6 +17,7 @@ use super::{Body, Call, whole};
 use crate::port::{Connection, exposes_token};
 use crate::service::gate::Gate;
 use crate::service::head::Head;
+use crate::service::slices;
 
 /// Of a request's head, as in HTTP/2, and of answers that wait to be sent.
 const BUFFER_BYTES: usize = 16 << 10;
@@ -61,7 +62,8 @@ async fn answer(gate: &Arc<Gate>, request: Request<Incoming>) -> Response<Body> 
     };
     if !response.status().is_success() && !body.is_end_stream() {
         // To close with bytes unread would reset the connection, and the caller would lose the answer.
-        home(&gate.place).spawn(discard(body.into_data_stream()));
+        let (token, rest) = (gate.place.last_token(), Box::pin(discard(body.into_data_stream())));
+        slices::spawn(&home(&gate.place), move || token, rest);
     }
     response
 }

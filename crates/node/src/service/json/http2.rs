@@ -14,6 +14,7 @@ use super::{Body, Call};
 use crate::service::gate::Gate;
 use crate::service::head::Head;
 use crate::service::session::{Incoming, Outgoing, Session};
+use crate::service::slices;
 
 /// What a call's task takes.
 const TASK_BYTES: usize = 4 << 10;
@@ -45,7 +46,8 @@ pub fn begin(gate: &Arc<Gate>, session: &Arc<Session>, id: StreamId, head: &Head
         discard(body).await;
         drop(charge);
     };
-    home(&gate.place).spawn(serve);
+    let token = gate.place.last_token();
+    slices::spawn(&home(&gate.place), move || token, Box::pin(serve));
 }
 
 async fn send(response: Response<Body>, outgoing: &Outgoing, has_no_body: bool) -> Option<()> {

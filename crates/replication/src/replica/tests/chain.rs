@@ -192,3 +192,27 @@ fn a_report_of_a_change_of_members_commits_no_other_entry_in_its_place() {
     scene.hear(report);
     assert_eq!(scene.replica.raft.raft.raft_log.committed, BASE.index);
 }
+
+/// A restored leader has sent us `ours`. The reporter has applied `first`, which ends with a change of members.
+#[test]
+fn a_report_commits_its_own_change_of_members_and_no_second_one() {
+    let has = |(data, removed): (&str, ReplicaId), commit| {
+        let change_type = ConfChangeType::RemoveNode;
+        let change = ConfChange { change_type, node_id: removed.0, ..ConfChange::default() };
+        let mut log = entries(3, FIRST, &["", data, ""]);
+        log[2].entry_type = EntryType::EntryConfChange;
+        log[2].data = change.write_to_bytes().unwrap().into();
+        let mut scene = migrated(&[], 0);
+        scene.take(Message { commit, ..append(BASE.term, log) });
+        scene
+    };
+    let first = ("a", C);
+    let saved = borsh::to_vec(&has(first, FIRST + 2).replica.members).unwrap();
+    for ours in [first, ("a", B), ("x", C)] {
+        let mut scene = has(ours, BASE.index);
+        let report = scene.report(B, 3, LogEnd { term: 3, index: FIRST + 3 });
+        scene.hear(Report { members: borsh::from_slice(&saved).unwrap(), ..report });
+        let is_committed = scene.replica.raft.raft.raft_log.committed > BASE.index;
+        assert_eq!(is_committed, ours == first, "{ours:?}");
+    }
+}

@@ -67,6 +67,7 @@ impl Scene {
             nodes: (0..6).map(node).collect(),
             placement: vec![GroupPlacement { founders, wanted, ..Default::default() }],
             stripe: 1,
+            lane_step: 0,
         });
         let mut lane = Lane::new(Config {
             me: Endpoint { node: 0, lane: 0 },

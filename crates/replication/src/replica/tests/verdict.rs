@@ -11,6 +11,7 @@ fn evidence(wanted: usize, words: impl IntoIterator<Item = Word>) -> Evidence {
     Evidence {
         quorums: Quorums::of(wanted),
         voters: (0..).zip(words).collect(),
+        old: vec![],
         unsearched: vec![],
         census: None,
         has_heard_the_living: true,
@@ -50,6 +51,19 @@ fn no_target_is_below_a_commit_that_was_on_a_quorum() {
                 assert!(target >= COMMIT, "{evidence:?}");
             }
         }
+    }
+}
+
+#[test]
+fn each_old_disk_after_the_first_takes_one_more_voter_and_all_are_always_enough() {
+    for (old, missing_max) in [(1, 2), (2, 1), (3, 0), (6, 0)] {
+        let without = |missing: usize| {
+            let peers = (1..6).map(|it| if it + missing > 5 { Word::Missing } else { log(COMMIT) });
+            let words = [Word::Own { is_refilling: false }].into_iter().chain(peers);
+            judge(&Evidence { old: (0..old).collect(), ..evidence(6, words) })
+        };
+        assert_eq!(without(missing_max), Verdict::Rejoin(COMMIT));
+        assert!(matches!(without(missing_max + 1), Verdict::Wait(Reason::Replicas(_))));
     }
 }
 

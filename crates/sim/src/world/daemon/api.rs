@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_api::{AnswersBuilder, Spacing, Transit, pb};
 use meridian_client::{Cause, Event};
 use meridian_engine::{RequestTime, Standing, TokenId};
-use meridian_model::{Conditions, NodeId, NodeInfo, Reply, Request};
+use meridian_model::{Conditions, NodeId, NodeInfo, Reply, Request, SmallRequest};
 use meridian_node::policy;
 use meridian_time::Span;
 
@@ -191,6 +191,7 @@ impl World {
 
     fn lane_for(&mut self, node: NodeId, request: &Request) -> u16 {
         let wallet = match request {
+            _ if let Some(small) = SmallRequest::of(request) => Some(small.lane_wallet()),
             Request::Transfer(transfer) => Some(transfer.identity.owner),
             Request::Balances { wallets, .. } => wallets.first().copied(),
             _ => None,

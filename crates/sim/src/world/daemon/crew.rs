@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use meridian_api::{Spacing, pb};
-use meridian_engine::{Load, Percent, Period};
+use meridian_engine::{Load, Percent, Period, Rounds};
 use meridian_model::{Endpoint, NodeId, Request};
 use meridian_node::policy::{self, Planner, Relief, SOCKETS, WEIGHING, Worker};
 use meridian_time::{Span, Timestamp};
@@ -27,7 +27,7 @@ pub struct Crew {
     cores: u16,
     pub(super) period: Period,
     pub(super) sync_wait: Span,
-    pub(super) between_rounds: Option<Span>,
+    pub(super) rounds: Option<Rounds>,
     weighing: Usage,
     gauging: Usage,
     /// By lane.
@@ -124,7 +124,9 @@ impl Crew {
     }
 
     pub(super) fn note_batch(&mut self, spacing: &mut Spacing, batch: &pb::Batch) {
-        if batch.items() > 0 && spacing.is_steady(batch.sent_micros, self.between_rounds) {
+        if batch.items() > 0
+            && spacing.is_steady(batch.sent_micros, self.rounds.map(|it| it.between))
+        {
             self.gauging.steady_requests += batch.items();
         }
     }
@@ -143,7 +145,7 @@ impl Crew {
         let Some((usage, seconds)) = self.weighing.take_after(WEIGHING, now) else { return };
         let planner = self.planner.as_mut().expect("a world with hardware has a planner");
         planner.has_backlog = usage.in_long_rounds * 2 > usage.in_rounds;
-        planner.is_ample = self.loads[0].is_ample;
+        planner.is_ample = self.loads[0].is_ample || self.rounds.is_some_and(Rounds::are_long);
         let share = |time: &Span| in_seconds(*time) / seconds;
         let (loads, period) = (usage.in_turns.iter().map(share), (now - usage.since).to_duration());
         self.workers = planner.weigh(loads, share(&usage.in_sockets), period).to_vec();

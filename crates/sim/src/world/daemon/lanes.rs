@@ -113,8 +113,7 @@ impl World {
         let effects = self.begin_turn(me);
         self.daemon(me.node).crew.period = self.lane(me).engine.period();
         self.daemon(me.node).crew.sync_wait = self.lane(me).engine.sync_wait();
-        self.daemon(me.node).crew.between_rounds =
-            self.lane(me).engine.rounds().map(|it| it.between);
+        self.daemon(me.node).crew.rounds = self.lane(me).engine.rounds();
         took += costs.turn + costs.message * (self.lane(me).engine.messages() - messages) as i64;
         for effect in &effects {
             match effect {

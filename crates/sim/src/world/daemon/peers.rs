@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use meridian_engine::LinkKind;
 use meridian_engine::relay::{self, LINK_TICK, LinkAction, RelayHeader, Router, Signal};
 use meridian_model::{Endpoint, NodeId, Topology};
 use meridian_node::policy::GAP_MIN;
@@ -30,6 +31,7 @@ pub struct Frame {
     from: Endpoint,
     to: Endpoint,
     way: RelayHeader,
+    hurries: bool,
     payload: Vec<u8>,
     /// In place of a payload.
     signal: Option<Signal>,
@@ -64,7 +66,7 @@ struct Link {
     call_at: Timestamp,
     /// When the last call, by either end, is through its handshake.
     secured_at: Timestamp,
-    /// An urgent frame is waiting.
+    /// A frame that hurries is waiting.
     is_hurried: bool,
     written_at: Timestamp,
     /// It waits out its gap.
@@ -101,7 +103,7 @@ impl Peers {
 
     fn queue(&mut self, next: NodeId, frame: Frame) {
         let link = self.link(next);
-        link.is_hurried |= frame.way.is_urgent;
+        link.is_hurried |= frame.hurries;
         link.queued.push(frame);
         self.to_write.insert(next);
     }
@@ -114,7 +116,14 @@ impl Peers {
                 let [from, to] = [me, to].map(|node| Endpoint { node, lane: 0 });
                 self.queue(
                     neighbour,
-                    Frame { from, to, way, payload: vec![], signal: Some(signal) },
+                    Frame {
+                        from,
+                        to,
+                        way,
+                        hurries: way.is_urgent,
+                        payload: vec![],
+                        signal: Some(signal),
+                    },
                 );
             }
         }
@@ -159,9 +168,10 @@ impl World {
         &mut self,
         (from, to): (Endpoint, Endpoint),
         payload: Vec<u8>,
-        direct: bool,
+        (direct, hurries): (bool, bool),
     ) {
-        let frame = Frame { from, to, way: RelayHeader::new(direct), payload, signal: None };
+        let frame =
+            Frame { from, to, way: RelayHeader::new(direct), hurries, payload, signal: None };
         self.daemon(from.node).peers.dispatch(from.node, frame);
         self.wake(Thread::Peers(from.node));
     }
@@ -192,12 +202,20 @@ impl World {
             took += cost_of(&packet) - if shares_a_read { costs.packet } else { Span::ZERO };
             self.read_packet(node, peer, packet, took);
         }
-        let (now, gap) = (self.now, self.period(node).link_gap(self.beat(node)));
+        let (now, period, beat) = (self.now, self.period(node), self.beat(node));
+        let rounds = self.daemon(node).crew.rounds;
         for peer in std::mem::take(&mut self.daemon(node).peers.to_write) {
+            let region = |it: NodeId| self.topology.nodes[usize::from(it)].region;
+            let is_far = region(peer) != region(node);
             let Peers { router, links, .. } = &mut self.daemon(node).peers;
+            let gap = period.link_gap(
+                LinkKind { is_far, is_direct: router.is_direct(peer) },
+                beat,
+                rounds,
+            );
             let link = links.entry(peer).or_default();
             let due = link.written_at + gap;
-            if gap >= GAP_MIN.into() && !router.is_direct(peer) && !link.is_hurried && due > now {
+            if gap >= GAP_MIN.into() && !link.is_hurried && due > now {
                 if !std::mem::replace(&mut link.is_waiting, true) {
                     self.happen_in(node, on_a_step(due), Inside::LinkDue(peer));
                 }
@@ -268,7 +286,7 @@ impl World {
         let (now, peers) = (self.now, &mut self.daemon(node).peers);
         let Frame { from, to, way, signal, .. } = frame;
         if to.node != node {
-            peers.dispatch(peer, frame);
+            peers.dispatch(peer, Frame { hurries: way.is_urgent, ..frame });
             self.count(if signal.is_some() { "signals relayed" } else { "frames relayed" });
         } else if let Some(signal) = signal {
             let answer = peers.router.hear(peer, from.node, signal);
