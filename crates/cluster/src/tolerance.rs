@@ -1,6 +1,7 @@
 //! What a cluster's shape survives, worked out from where its replicas and its time masters are.
 //!
-//! A region in which too few masters serve has no time, so all its replicas stop.
+//! A region in which too few masters serve has no time, so all its replicas stop. All groups stop if no quorum of
+//! regions has the time: a majority, or half with the first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -45,6 +46,8 @@ pub struct ZoneLoss {
 #[derive(Debug, PartialEq, Eq, Serialize)]
 pub struct RegionLoss {
     pub region: u16,
+    /// Whether the others are no quorum of regions.
+    pub stops_the_others: bool,
     pub groups_stopped: usize,
     /// Whether some commit may be only there.
     pub can_lose_transfers: bool,
@@ -94,11 +97,13 @@ impl ClusterFile {
         }));
         let is_shared = self.has_a_machine_in_two_regions();
         let borne = |to_stop: &BTreeMap<u16, usize>| {
+            let to_stop_all = fewest_to_stop_all(&regions, to_stop, is_shared);
             let bears = |&down: &usize| {
-                groups().all(|nodes| {
-                    let replicas = Vec::from_iter(nodes.iter().map(info));
-                    most_stopped(&replicas, down, to_stop, is_shared) <= wanted - quorum
-                })
+                to_stop_all.is_none_or(|it| down < it)
+                    && groups().all(|nodes| {
+                        let replicas = Vec::from_iter(nodes.iter().map(info));
+                        most_stopped(&replicas, down, to_stop, is_shared) <= wanted - quorum
+                    })
             };
             (1..wanted).take_while(bears).count()
         };
@@ -107,12 +112,14 @@ impl ClusterFile {
             BTreeSet::from_iter(nodes.iter().map(|it| info(it).machine)).len() == wanted
         };
         let has_overlap = quorums.is_even() && groups().all(is_spread);
+        let is_needed = |region| regions.len() == 2 && regions.iter().min() == Some(&region);
         let loss_of = |region| {
             let left =
                 || groups().map(|it| it.iter().filter(|it| info(it).region != region).count());
             RegionLoss {
                 region,
-                groups_stopped: left().filter(|&it| it < quorum).count(),
+                stops_the_others: is_needed(region),
+                groups_stopped: left().filter(|&it| it < quorum || is_needed(region)).count(),
                 can_lose_transfers: left().any(|it| it + quorum <= wanted),
             }
         };
@@ -132,7 +139,9 @@ impl ClusterFile {
             let lost = BTreeSet::from_iter(lost.map(|it| &it.machine));
             let is_left = |it: &Master| serves(it) && !lost.contains(&it.machine);
             let stops_the_time = self.spare_masters(region, is_left).is_none();
-            let stops = |it: &NodeId| is_in_it(it) || stops_the_time && info(it).region == region;
+            let stops = |it: &NodeId| {
+                is_in_it(it) || stops_the_time && (info(it).region == region || is_needed(region))
+            };
             let left = groups().map(|it| it.iter().filter(|it| !stops(it)).count());
             ZoneLoss {
                 region,
@@ -168,6 +177,22 @@ impl ClusterFile {
         let mut all = nodes.chain(self.masters.iter().map(|it| (&it.machine, it.region)));
         all.any(|(machine, region)| *homes.entry(machine).or_insert(region) != region)
     }
+}
+
+/// The fewest machines whose loss leaves no quorum of regions with the time, if `to_stop` machines stop a region's.
+fn fewest_to_stop_all<'a>(
+    regions: impl IntoIterator<Item = &'a u16>,
+    to_stop: &BTreeMap<u16, usize>,
+    is_shared: bool,
+) -> Option<usize> {
+    let regions = Vec::from_iter(regions);
+    let first = **regions.iter().min()?;
+    let mut others = Vec::from_iter(to_stop.iter().filter(|it| *it.0 != first).map(|it| *it.1));
+    others.sort_unstable();
+    let add = |a: usize, b: &usize| if is_shared { a.max(*b) } else { a + b };
+    let with = |base: usize, count: usize| Some(others.get(..count)?.iter().fold(base, add));
+    let with_first = to_stop.get(&first).and_then(|&it| with(it, regions.len().div_ceil(2) - 1));
+    with_first.into_iter().chain(with(0, regions.len() / 2 + 1)).min()
 }
 
 /// How many of these replicas the loss of `down` machines can stop, if `to_stop` machines stop a region's time.
@@ -254,6 +279,13 @@ impl fmt::Display for Tolerance {
             f.write_str("\nPayments go on without any one region.")?;
         }
         for it in self.regions.iter().filter(|it| it.groups_stopped > 0) {
+            if it.stops_the_others {
+                write!(
+                    f,
+                    "\nThe other region goes on without region {} only after `meridian master --settle`.",
+                    it.region
+                )?;
+            }
             let cost = if it.can_lose_transfers {
                 "can lose transfers"
             } else {

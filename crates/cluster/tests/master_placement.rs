@@ -140,14 +140,18 @@ fn random_node(rng: &mut impl Rng, index: usize, region: u16, kinds: [usize; 2])
     }
 }
 
-/// Whether every group has a quorum of replicas that are up and have the time.
+/// Whether every group has a quorum of replicas that are up and have the time, and a quorum of regions has it.
 fn pays_without(file: &ClusterFile, placement: &[Vec<u16>], lost: &[&str]) -> bool {
     let is_up = |name: &str| !lost.contains(&&*file.node(name).unwrap().1.machine);
     let is_well = |id: &&u16| {
         let node = &file.nodes[usize::from(**id)];
         is_up(&node.name) && has_time(file, node.region, is_up)
     };
-    placement.iter().all(|it| 2 * it.iter().filter(is_well).count() > it.len())
+    let regions = BTreeSet::from_iter(file.active_nodes().map(|it| it.1.region));
+    let has_time = Vec::from_iter(regions.iter().map(|&it| has_time(file, it, is_up)));
+    let votes = 2 * has_time.iter().filter(|&&it| it).count() + usize::from(has_time[0]);
+    votes > regions.len()
+        && placement.iter().all(|it| 2 * it.iter().filter(is_well).count() > it.len())
 }
 
 fn subsets<'a>(of: &[&'a str], size: usize) -> Vec<Vec<&'a str>> {

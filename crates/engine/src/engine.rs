@@ -378,8 +378,9 @@ impl<D: Disk> Engine<D> {
                 unreachable!("they come only in frames")
             }
             // This turn's reading was taken after the question arrived.
-            Message::Witness { round, asker } => {
+            Message::Witness { round, asker, is_cut_off } => {
                 let reading = lane.order.witness_reading(&lane.turn);
+                let reading = reading.filter(|_| is_cut_off || !lane.order.is_cut_off);
                 lane.peers.send(from, Message::Witnessed { round, asker, reading });
             }
             Message::WhichEpoch => {

@@ -227,7 +227,7 @@ impl Request {
             Self::Scan { scan: crate::Scan::Name { .. }, .. } => 3,
             // The page itself is read later, in the time that is set aside for bulk reads.
             Self::Scan { .. } => PAGE_WEIGHT,
-            Self::Now | Self::Lookup(_) | Self::Find(_) | Self::Line(..) => 1,
+            Self::Now | Self::LocalNow | Self::Lookup(_) | Self::Find(_) | Self::Line(..) => 1,
         }
     }
 
@@ -244,6 +244,7 @@ impl Request {
             Self::Open { .. }
             | Self::OpenNamed { .. }
             | Self::Now
+            | Self::LocalNow
             | Self::Lookup(_)
             | Self::Find(_)
             | Self::Line(..)
@@ -318,7 +319,11 @@ impl Metered {
         Some(match request {
             Request::Transfer(it) if it.legs.len() > SMALL_TRANSFER_LEGS => Self::WideTransfer,
             Request::Transfer(_) | Request::Open { .. } | Request::OpenNamed { .. } => return None,
-            Request::Now | Request::Lookup(_) | Request::Find(_) | Request::Line(..) => Self::Small,
+            Request::Now
+            | Request::LocalNow
+            | Request::Lookup(_)
+            | Request::Find(_)
+            | Request::Line(..) => Self::Small,
             &Request::Wallets { at, .. } => match is_ahead(at) {
                 true => Self::Future,
                 false if request.is_bulk() => Self::Wide,

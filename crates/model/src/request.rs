@@ -24,6 +24,8 @@ pub const TOTALS_ROWS_MAX: u32 = 16_384;
 pub enum Request {
     /// Answered by [`Reply::Now`].
     Now,
+    /// The same, but it may be below a transfer that another region has confirmed. It is for a node's own reads of the past.
+    LocalNow,
     /// At most [`OPEN_WALLETS_MAX`] wallets, all of one group. Answered by [`Reply::Opened`].
     Open { terms: Terms, wallets: Vec<WalletId> },
     /// The same for wallets with names, which must pass [`NamedWallet::check_all`].
@@ -63,7 +65,7 @@ impl Request {
             Self::Lookup(identity) | Self::Find(identity) | Self::Line(identity, _) => {
                 Some(identity.owner)
             }
-            Self::Scan { .. } | Self::Now => None,
+            Self::Scan { .. } | Self::Now | Self::LocalNow => None,
         }
     }
 
@@ -75,6 +77,16 @@ impl Request {
     #[inline]
     pub fn is_strong_read(&self) -> bool {
         matches!(self, Self::Balances { at: ReadAt::Strong, .. })
+    }
+
+    /// Whether it tells of the present, and so must follow all transfers that any region has confirmed.
+    #[inline]
+    pub fn needs_order(&self) -> bool {
+        match self {
+            Self::Balances { at, .. } => matches!(at, ReadAt::Strong | ReadAt::Leased),
+            Self::LocalNow | Self::Wallets { .. } | Self::Scan { .. } | Self::Line(..) => false,
+            _ => true,
+        }
     }
 
     /// Whether only its stamp puts it after the transfers that were confirmed before it began.

@@ -13,7 +13,7 @@ mod setback;
 mod third_clock;
 
 use meridian_links::Peers;
-use meridian_model::{Endpoint, GroupId};
+use meridian_model::{Endpoint, GroupId, Request};
 use meridian_protocol::ports::{Reading, Safeguard};
 use meridian_protocol::wire::{Answer, CompactSpan, Header, Message, Sequence, Time};
 use meridian_protocol::{Caller, Turn, timing};
@@ -24,6 +24,10 @@ pub use gate::Scope;
 use leap::Leap;
 use proved::Proved;
 use third_clock::ThirdClockRule;
+
+/// It outlasts every request, so none that was under way is confirmed by a region that is cut off.
+const CUT_OFF_LAG: Span = Span::from_secs(8);
+const _: () = assert!(timing::REQUEST_DEADLINE.as_nanos() < CUT_OFF_LAG.as_nanos());
 
 /// A lane's clock, judged against what other machines have said of theirs.
 pub struct TimeOrder {
@@ -36,6 +40,8 @@ pub struct TimeOrder {
     pub gate: Gate,
     /// What a leased read or `Now` waits for. That is all regions while their sources are in doubt.
     pub local_scope: Scope,
+    /// Whether our masters hear no quorum of regions. Only reads of the past are then served.
+    pub is_cut_off: bool,
     pub proved: Proved,
     leap: Leap,
     /// Whether the last reading was below the time that is proved past.
@@ -56,6 +62,7 @@ impl Default for TimeOrder {
             haste_after: Monotonic::ZERO,
             gate: Gate::default(),
             local_scope: Scope::OwnRegion,
+            is_cut_off: false,
             proved: Proved::default(),
             leap: Leap::default(),
             is_behind: false,
@@ -75,9 +82,10 @@ impl TimeOrder {
                 self.leap.judge(own, reading.counter, self.proved.time())?;
             }
             self.true_latest = own.latest;
+            self.is_cut_off = reading.regions == Regions::CutOff;
             (self.gate.lag, self.local_scope) = match reading.regions {
                 Regions::One => (None, Scope::OwnRegion),
-                Regions::CutOff => return Err(ClockRefusal::Unsynchronised),
+                Regions::CutOff => (Some(CUT_OFF_LAG), Scope::AllRegions),
                 Regions::Several { lag, is_in_doubt: false } => (Some(lag), Scope::OwnRegion),
                 Regions::Several { lag, is_in_doubt: true } => (Some(lag), Scope::AllRegions),
             };
@@ -101,6 +109,13 @@ impl TimeOrder {
         if self.clock.is_ok() {
             self.clock_well_at = turn.now;
         }
+    }
+
+    /// Our reading, if it may serve that request.
+    #[inline]
+    pub fn clock_for(&self, request: &Request) -> Result<Interval, ClockRefusal> {
+        let is_unordered = self.is_cut_off && request.needs_order();
+        if is_unordered { Err(ClockRefusal::Unsynchronised) } else { self.clock }
     }
 
     pub fn tick(&mut self, turn: &Turn, peers: &mut Peers) {

@@ -27,7 +27,7 @@ impl Front {
             let RequestTime { seen, deadline, .. } = requests.time_of(conditions);
             let own =
                 lane.order.clock.ok().filter(|own| seen < own.latest && counter <= deadline)?;
-            let are_quick = !lane.peers.links.lags.any_unbearable(now);
+            let are_quick = !lane.peers.links.lags.any_unbearable(now) && !lane.order.is_cut_off;
             are_quick.then(|| (own.latest + (deadline - counter), seen))
         };
         let mut last = None;
@@ -119,7 +119,7 @@ impl Front {
         time: RequestTime,
     ) {
         let counter = lane.turn.counter();
-        let deadline = match lane.order.clock {
+        let deadline = match lane.order.clock_for(&request) {
             Err(why) => return refuse(lane, ticket, why.into()),
             Ok(_) if time.deadline < counter => return refuse(lane, ticket, Refusal::Expired),
             Ok(own) => own.latest + (time.deadline - counter),
@@ -167,7 +167,7 @@ impl Front {
     #[inline(always)]
     fn admit(&mut self, lane: &mut Lane, seat: Seat, token: TokenId, arrival: Arrival) {
         let Arrival { ticket, request, deadline, seen } = arrival;
-        let own = match lane.order.clock {
+        let own = match lane.order.clock_for(&request) {
             Err(why) => return refuse(lane, ticket, why.into()),
             Ok(own) if deadline < own.earliest => return refuse(lane, ticket, Refusal::Expired),
             Ok(own) if own.latest <= seen => {
@@ -225,6 +225,7 @@ fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
         }
         Request::Scan { .. }
         | Request::Now
+        | Request::LocalNow
         | Request::Transfer(_)
         | Request::Lookup(_)
         | Request::Find(_)

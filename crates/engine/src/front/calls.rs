@@ -148,7 +148,7 @@ impl Call {
             request if self.is_unconfirmed && request.asks_every_group() => {
                 (0..sharding.groups).for_each(|group| asking.add(group, false));
             }
-            Request::Now => {}
+            Request::Now | Request::LocalNow => {}
             request @ (Request::Open { .. } | Request::OpenNamed { .. }) => {
                 request
                     .first_wallet()
@@ -275,7 +275,7 @@ impl Asking {
         group: GroupId,
     ) -> Query {
         match request {
-            Request::Now => unreachable!("it has no parts"),
+            Request::Now | Request::LocalNow => unreachable!("it has no parts"),
             _ if request.asks_every_group() => Query::Newest(round),
             Request::Open { terms, wallets } => {
                 Query::Open { terms: *terms, wallets: wallets.clone() }

@@ -1,6 +1,6 @@
 //! Rule 2: a reply waits at the gate until its timestamp has passed, and is then counted and sent off.
 
-use meridian_model::{CommitWait, Failure, Outcome, ReadAt, Refusal, Reply, Request, Verdict};
+use meridian_model::{CommitWait, Failure, Outcome, Refusal, Reply, Request, Verdict};
 use meridian_ordering::Scope;
 use meridian_protocol::ports::{Effect, Safeguard, Ticket};
 use meridian_protocol::wire::CallId;
@@ -90,16 +90,15 @@ pub(super) fn wait_ends(lane: &Lane, after: Timestamp) -> Timestamp {
     }
 }
 
-/// Only a reply that tells of no transfer's timestamp, and may be served within a region, can go by that region's clock.
+/// Whose clocks its reply waits for.
 #[inline]
 pub(super) fn scope_of(lane: &Lane, request: &Request) -> Scope {
-    match request {
-        Request::Balances { at: ReadAt::Strong, .. } => Scope::AllRegions,
-        Request::Now
-        | Request::Balances { .. }
-        | Request::Wallets { .. }
-        | Request::Settled { .. } => lane.order.local_scope,
-        _ => Scope::AllRegions,
+    if !request.needs_order() {
+        Scope::OwnRegion
+    } else if matches!(request, Request::Now) || request.is_leased_read() {
+        lane.order.local_scope
+    } else {
+        Scope::AllRegions
     }
 }
 

@@ -41,6 +41,15 @@ impl Front {
         }
     }
 
+    fn needs_order(&mut self, id: CallId) -> bool {
+        match IdKind::of(id) {
+            IdKind::Call | IdKind::Row => {
+                self.calls.get(id).is_some_and(|it| it.request.needs_order())
+            }
+            IdKind::Reads | IdKind::Section => true,
+        }
+    }
+
     pub fn witnessed(
         &mut self,
         lane: &mut Lane,
@@ -83,6 +92,10 @@ impl Front {
     }
 
     pub(super) fn stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
+        // It was admitted by a clock that may have stood still since its region had a lease. The sweep refuses it.
+        if lane.order.is_cut_off && self.needs_order(id) {
+            return;
+        }
         match IdKind::of(id) {
             IdKind::Call | IdKind::Row => {}
             IdKind::Reads => return self.stamp_reads(lane, id, stamp),
@@ -128,7 +141,7 @@ impl Front {
         let parts = call.begin_asking(stamp, lane.turn.config.topology.sharding);
         if parts == 0 {
             let reply = match call.request {
-                Request::Now => None,
+                Request::Now | Request::LocalNow => None,
                 Request::Open { .. } | Request::OpenNamed { .. } => {
                     Some(Reply::Opened { timestamp: stamp, created: 0 })
                 }

@@ -253,7 +253,8 @@ impl Witnesses {
 
     fn ask_again(&self, lane: &mut Lane, witness: Endpoint) {
         if let Some(asker) = self.last_question {
-            lane.peers.send(witness, Message::Witness { round: self.round, asker });
+            let is_cut_off = lane.order.is_cut_off;
+            lane.peers.send(witness, Message::Witness { round: self.round, asker, is_cut_off });
         }
     }
 
@@ -314,7 +315,8 @@ impl Witnesses {
         self.asked_at = lane.turn.now;
         self.unanswered_since.get_or_insert(lane.turn.now);
         lane.turn.counters.witness_rounds += 1;
-        lane.peers.send(witness, Message::Witness { round: self.round, asker: own });
+        let is_cut_off = lane.order.is_cut_off;
+        lane.peers.send(witness, Message::Witness { round: self.round, asker: own, is_cut_off });
         self.last_question = Some(own);
         // The masters are nearer than any second witness then, which is left to `seek_third`.
         let is_last_near =

@@ -173,6 +173,7 @@ impl Permit {
             Request::Transfer(transfer) => transfer,
             Request::Balances { wallets, .. } => return self.check_reads(wallets),
             Request::Now
+            | Request::LocalNow
             | Request::Open { .. }
             | Request::OpenNamed { .. }
             | Request::Lookup(_)

@@ -99,7 +99,7 @@ async fn serve(
 }
 
 async fn witnessed_time(read: &LongRead) -> Result<Timestamp, Status> {
-    match read.ask(Request::Now).await {
+    match read.ask(Request::LocalNow).await {
         Reply::Now(now) => Ok(now.earliest),
         other => Err(failure(other)),
     }

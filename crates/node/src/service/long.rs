@@ -134,7 +134,7 @@ async fn until_cut_off(lanes: &Lanes, is_feed: bool, may_move: impl Fn() -> bool
         if !is_feed && !may_move() {
             continue;
         }
-        match lanes.ask(Request::Now).await {
+        match lanes.ask(Request::LocalNow).await {
             Reply::Failed(Failure::Refused(it @ (Refusal::NoWitness | Refusal::Clock(_))))
                 if is_feed || may_move() =>
             {

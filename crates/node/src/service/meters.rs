@@ -243,7 +243,7 @@ impl Caller {
         if seen <= 0 || self.meters.clock.read().interval.is_ok_and(has_passed) {
             return Ok(());
         }
-        match self.ask_within(Request::Now, deadline, seen).await {
+        match self.ask_within(Request::LocalNow, deadline, seen).await {
             Reply::Failed(failure) => Err(failure),
             _ => Ok(()),
         }

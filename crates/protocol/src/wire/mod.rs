@@ -207,6 +207,8 @@ pub enum Message {
     Witness {
         round: u64,
         asker: Interval,
+        /// It then stamps only reads of the past, for which a witness that is cut off too will do.
+        is_cut_off: bool,
     },
     Witnessed {
         round: u64,

@@ -246,7 +246,7 @@ impl Judge<'_> {
                     "the error is baseless"
                 );
             }
-            (_, Reply::Failed(_)) | (Request::Now, Reply::Now(_)) => {}
+            (_, Reply::Failed(_)) | (Request::Now | Request::LocalNow, Reply::Now(_)) => {}
             (Request::Open { terms, wallets }, &Reply::Opened { timestamp, .. }) => {
                 self.opened(*terms, wallets, timestamp)?;
                 let named = wallets.iter().find_map(|it| self.ledger.names.get(it));

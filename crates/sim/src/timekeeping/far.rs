@@ -267,3 +267,43 @@ fn known_bug_a_liar_among_three_masters_hides_a_lease_from_one_that_is_cut_off()
     run.masters.inject(1, Fault::Lie(Lie::Offset(millis(17))));
     run.run_for(secs(10)).unwrap();
 }
+
+/// The masters of all other regions die, or are cut off and get ahead. Also what the last region's masters then say.
+fn leave_the_last_region_alone(
+    regions: usize,
+    are_dead: bool,
+    mistake: Option<Mistake>,
+) -> Result<(Run, Vec<String>), Violation> {
+    let (mut run, last) = (begin(regions, mistake)?, regions - 1);
+    run.cut_off(hosts(last), secs(1_000));
+    for region in 0..last {
+        match are_dead {
+            true => hosts(region).for_each(|it| run.masters.stop(it)),
+            false => run.smear_unseen(region, millis(60)),
+        }
+    }
+    run.run_for(secs(600))?;
+    let said = run.statuses().split_off(3 * last);
+    Ok((run, said))
+}
+
+#[test]
+fn a_region_cannot_tell_dead_masters_from_those_that_go_on_and_get_ahead() -> Ending {
+    for regions in [2, 3] {
+        let [dead, ahead] = [true, false].map(|it| leave_the_last_region_alone(regions, it, None));
+        assert_eq!(dead?.1, ahead?.1);
+        assert_misorders(leave_the_last_region_alone(regions, false, Some(Mistake::AnswersAlone)));
+    }
+    Ok(())
+}
+
+/// The test above shows why. Its groups may well have their majorities.
+#[test]
+#[should_panic(expected = "it waits for an operator")]
+fn known_bug_a_region_stops_without_the_masters_of_most_others() {
+    let serves = |regions| {
+        let (run, _) = leave_the_last_region_alone(regions, true, None).unwrap();
+        run.read(3 * regions - 1).is_some()
+    };
+    assert!(serves(2) || serves(3), "it waits for an operator");
+}

@@ -80,3 +80,41 @@ fn leased_reads_and_now_wait_for_other_regions_only_while_one_lacks_a_step() {
     assert!(longest(&mut bank) < ms(10));
     bank.world.judge_timing().unwrap();
 }
+
+#[test]
+fn a_region_that_is_cut_off_serves_the_past_and_refuses_the_present() {
+    let mut bank = Bank::open(Shape { regions: 3, nodes: 9, ..Shape::default() }, None).unwrap();
+    let wallet = bank.wallet_at(0);
+    let (group, paid) = (bank.world.topology().sharding.group_of(wallet), bank.payment_at(0));
+    let at = bank.insist(0, &paid).unwrap();
+    bank.world.run_for(ms(2_000)).unwrap();
+    bank.world.inject(Fault::CutMasters {
+        from: masters_of(&[0]),
+        to: masters_of(&[1, 2]),
+        length: ms(30_000),
+    });
+    bank.world.run_for(ms(15_000)).unwrap();
+
+    let balance = |at| Request::Balances { wallets: [wallet].into_iter().collect(), at };
+    let past =
+        [balance(ReadAt::Timestamp(at)), balance(ReadAt::Stale(ms(60_000))), Request::LocalNow];
+    let journal = Request::Scan { group, at, scan: Scan::Balances { from: 0 }, limit: 10 };
+    for request in past.into_iter().chain([journal]) {
+        let reply = bank.ask(0, request).unwrap();
+        assert!(!matches!(reply, Reply::Failed(_)), "{reply:?}");
+    }
+    for request in [bank.payment_at(0), read(wallet), leased_read(wallet), Request::Now] {
+        let reply = bank.ask(0, request).unwrap();
+        assert!(matches!(reply, Reply::Failed(Failure::Refused(Refusal::Clock(_)))), "{reply:?}");
+    }
+    // Its leaders need no order of their own.
+    bank.insist(1, &bank.payment_in(group)).unwrap();
+    bank.world.run_for(ms(16_000)).unwrap();
+    assert!(bank.tells_the_time(0).unwrap());
+    bank.world.judge_timing().unwrap();
+}
+
+fn masters_of(regions: &[usize]) -> Vec<(usize, usize)> {
+    let masters = Shape::default().masters();
+    regions.iter().flat_map(|&region| (0..masters).map(move |it| (region, it))).collect()
+}

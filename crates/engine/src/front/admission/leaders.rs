@@ -75,7 +75,8 @@ impl<T> Admission<T> {
             Request::Balances { .. }
             | Request::Wallets { .. }
             | Request::Scan { .. }
-            | Request::Now => None,
+            | Request::Now
+            | Request::LocalNow => None,
         };
         // A wide one has been charged its weight by its own limit, and must not hold up its token's ordinary ones.
         let weight = if request.is_bulk() { 1 } else { request.weight() };
