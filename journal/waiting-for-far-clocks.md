@@ -45,7 +45,8 @@ It is three sums on a master's disk, which `models/doubt.pml` has. An offset of 
 The 2 to 3 ms are the covers' reach: the far participant's stamp lies that far above its clock, and the sample that far below.
 
 - **A group within one region,** or regions at unequal distances, wait for one way to the farthest. In the masters' simulator a transfer's wait is 37 ms from its stamp, where it was 4 to 7.
-- **A region without a quorum of regions** refuses everything after 10 s, also reads of the past. Before, it served the groups that it could. That includes a region whose peers have lost only their masters, and the second of two.
+- **A region without a quorum of regions** serves only the past after 10 s. Before, it also paid in the groups whose majorities it had. That hits the second of two regions, and one whose peers have lost only their masters.
+  It [cannot tell](../crates/sim/src/timekeeping/far.rs) dead masters from ones that go on and get ahead. `master --settle` is the operator's word on that.
 
 ## Not taken
 
@@ -56,7 +57,9 @@ The 2 to 3 ms are the covers' reach: the far participant's stamp lies that far a
 
 ## What remains
 
-Each has a `known_bug_…` test, and needs sources that are apart as well.
+A region that is cut off still leads its groups and reads its own past, so its time can enter a log, as before. Only waits are bounded against a wild region.
+
+These two have `known_bug_…` tests, and need sources that are apart as well:
 
 - One of two regions is cut off just as a third is added or retired, so the two sides count different quorums. The model's `CHANGE TIE` shows it.
 - Among fewer than 3f+1 masters, the quorum that grants a lease and the one that a node goes by may share only a liar.
