@@ -22,7 +22,7 @@ A region that has no lease yet stamps above the others' upper ends, so it answer
 ## Doubt is a wait
 
 In doubt, leased reads and `Now` wait as transfers do. That is one way and not a round trip, and transfers pay nothing. So the flag can be timid.
-It is three sums on a master's disk, which `models/doubt.pml` has. An offset of up to 40 ms is now given back even in doubt, since that is right if the other region took the step unawares.
+It is three numbers on a master's disk, which `models/doubt.pml` has. An offset of up to 40 ms is now given back even in doubt, since that is right if the other region took the step unawares.
 
 ## What it costs
 
@@ -68,5 +68,6 @@ These two have `known_bug_…` tests, and need sources that are apart as well:
 
 - Like offsets show that two regions have had the same steps. So do like sums of the steps' sizes. The model refuted both: a region may miss one step, and see the next first.
 - A region's offset is that of its quorum. One honest master may differ, and serve with liars. Seed 40260 misordered by 0.1 ms, so reports now have the range of offsets that the master allows for.
+- Steps in quick succession can count as one. A region that had only the large one then passed for having the small one too, and seed 1000007143 misordered two local answers.
 - A node can go by each master's newest word on the far regions. One slow answer beside a liar then added 47 ms.
 - A master that sets its clock has a narrow cover. It held its source's time under the old offset for 7.5 s, which could be a day off.

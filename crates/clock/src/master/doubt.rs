@@ -32,20 +32,16 @@ pub(super) struct Steps {
     pub travel: Span,
     /// The size of the last, or zero once every region has had it.
     pub awaited: Span,
-    /// Which way and how far that has moved the source.
-    moved: Span,
 }
 
 impl Steps {
-    /// Returns whether it counts. Steps in quick succession count as one, since each region measures them differently.
-    pub fn add(&mut self, step: Span, follows_another: bool) -> bool {
+    /// Returns whether it counts.
+    pub fn add(&mut self, step: Span) -> bool {
         self.slipped += step;
         let counts = self.slipped.abs() > HELD_MAX;
         if counts {
-            let step = std::mem::take(&mut self.slipped);
-            self.travel += step.abs();
-            self.awaited = step.abs() + self.awaited * i64::from(follows_another);
-            self.moved = step + self.moved * i64::from(follows_another);
+            self.awaited = std::mem::take(&mut self.slipped).abs();
+            self.travel += self.awaited;
         }
         counts
     }
@@ -88,7 +84,7 @@ impl Master {
     }
 
     fn has_had_our_steps(&self, region: &FarRegion, now: Monotonic) -> bool {
-        let Steps { travel, awaited, moved, .. } = self.source.steps;
+        let Steps { travel, awaited, .. } = self.source.steps;
         let Some((own, unseen)) = self.source.time(now).zip(self.source.unseen(now)) else {
             return false;
         };
@@ -100,7 +96,7 @@ impl Master {
             let theirs = it.cover.shifted(it.offset * -1);
             it.unseen.is_some()
                 && gap(own, theirs).is_none()
-                && own.width() + theirs.width() < moved.abs()
+                && own.width() + theirs.width() < awaited
         };
         let is_alike = |it: &FarReport| (it.offset - self.source.offset).abs() <= OFFSETS_APART_MAX;
         match self.planted.is(Mistake::TrustsLikeOffsets) {
@@ -142,13 +138,12 @@ impl Master {
 
 #[test]
 fn small_steps_add_up_and_a_step_that_is_undone_still_counts() {
-    let after = |micros: &[i64], follows| {
+    let after = |micros: &[i64]| {
         let mut steps = Steps::default();
-        micros.iter().for_each(|&it| _ = steps.add(Span::from_micros(it), follows));
+        micros.iter().for_each(|&it| _ = steps.add(Span::from_micros(it)));
         (steps.travel.as_micros(), steps.awaited.as_micros())
     };
-    assert_eq!(after(&[400, -400, 400], false), (0, 0));
-    assert_eq!(after(&[400, 400, 400], false), (800, 800));
-    assert_eq!(after(&[5_000, -5_000], false), (10_000, 5_000));
-    assert_eq!(after(&[5_000, -5_000], true), (10_000, 10_000));
+    assert_eq!(after(&[400, -400, 400]), (0, 0));
+    assert_eq!(after(&[400, 400, 400]), (800, 800));
+    assert_eq!(after(&[5_000, -5_000]), (10_000, 5_000));
 }

@@ -25,7 +25,7 @@ const NEWS_MAX: Span = Span::from_nanos(APART_MAX.as_nanos() + FRESH_FROM_AFAR.a
 const POLL_DRIFT: Span = Span::from_micros(200);
 /// A master that has not heard its source for this long says so.
 const LOST_AFTER: Span = Span::from_millis(1_500);
-/// A step that comes within this of another is part of it.
+/// Steps are compared only once none has come for this long, since regions see a quick series at different moments.
 const SUCCESSION: Span = Span::from_secs(2);
 
 /// From the least to the greatest.
@@ -97,7 +97,7 @@ impl Source {
         let spread = self.spread();
         self.offset += by;
         self.doubt += error;
-        if self.steps.add(by, self.is_mid_step(now)) {
+        if self.steps.add(by) {
             self.counted = Some(now);
         }
         let (mut least, mut most) = (self.others.0 + by - error, self.others.1 + by + error);

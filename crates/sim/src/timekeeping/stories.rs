@@ -25,7 +25,8 @@ fn seeds_keep_order_and_truth_and_recover() {
 #[test]
 fn seeds_of_steps_that_a_region_is_blind_to_keep_order() {
     assert_sound(
-        (HIDDEN_FROM..HIDDEN_FROM + 40).chain([10_794, 20_210, 53_302].map(|it| HIDDEN_FROM + it)),
+        (HIDDEN_FROM..HIDDEN_FROM + 40)
+            .chain([7_143, 10_794, 20_210, 53_302].map(|it| HIDDEN_FROM + it)),
     );
 }
 
