@@ -252,11 +252,8 @@ impl Transport {
     pub fn send_time(self: &Arc<Self>, node: NodeId, frame: Vec<u8>) {
         let has_no_hubs = |peer: &Peer| peer.relays == Relays::default();
         let direct = self.peers.load().get(usize::from(node)).is_some_and(has_no_hubs);
-        let to = Endpoint { node, lane: TIME };
-        self.send(
-            TIME,
-            &mut [Outgoing { to, frame, direct, haste: Haste { hurries: true, may_wait: false } }],
-        );
+        let (to, haste) = (Endpoint { node, lane: TIME }, Haste { hurries: true, may_wait: false });
+        self.send(TIME, &mut [Outgoing { to, frame, direct, haste }]);
     }
 
     /// Queues frames of ours that all go the same `way` to `node`. Returns how many were not dropped.
