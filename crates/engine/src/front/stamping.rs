@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use meridian_model::{Endpoint, Few, Invalid, ReadAt, Refusal, Reply, Request};
+use meridian_ordering::Scope;
 use meridian_protocol::ports::TokenId;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Answer, CallId};
@@ -37,6 +38,15 @@ impl Front {
             }
             IdKind::Reads => self.reads.get(id),
             IdKind::Section => self.transfers.arrived(id).map(|it| (it, true)),
+        }
+    }
+
+    fn needs_order(&mut self, id: CallId) -> bool {
+        match IdKind::of(id) {
+            IdKind::Call | IdKind::Row => {
+                self.calls.get(id).is_some_and(|it| it.request.needs_order())
+            }
+            IdKind::Reads | IdKind::Section => true,
         }
     }
 
@@ -82,6 +92,10 @@ impl Front {
     }
 
     pub(super) fn stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
+        // It was admitted by a clock that may have stood still since its region had a lease. The sweep refuses it.
+        if lane.order.is_cut_off && self.needs_order(id) {
+            return;
+        }
         match IdKind::of(id) {
             IdKind::Call | IdKind::Row => {}
             IdKind::Reads => return self.stamp_reads(lane, id, stamp),
@@ -119,7 +133,7 @@ impl Front {
         let Some(call) = self.calls.get(id) else { return };
         (call.stamp, call.stage) = (at, Stage::Early);
         call.window.take().inspect(|&it| self.admission.finish(lane.turn.now, it, call.token));
-        lane.order.gate.enqueue(at, call.since, id);
+        lane.order.gate.enqueue_for(Scope::OwnRegion, at, call.since, id);
     }
 
     pub(super) fn start(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
@@ -127,7 +141,7 @@ impl Front {
         let parts = call.begin_asking(stamp, lane.turn.config.topology.sharding);
         if parts == 0 {
             let reply = match call.request {
-                Request::Now => None,
+                Request::Now | Request::LocalNow => None,
                 Request::Open { .. } | Request::OpenNamed { .. } => {
                     Some(Reply::Opened { timestamp: stamp, created: 0 })
                 }
