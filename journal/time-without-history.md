@@ -78,7 +78,7 @@ Steps 1 and 2 can land alone, but slow local reads across regions until step 3. 
 3. **Leases,** in the masters' reports. `Reading` gets both intervals and the lease's end. Transfers use the far one, and local answers today's cover while the lease runs. A local read waits for the far lower end to pass the newest commit that it shows.
 4. **The flag.** A region is in doubt once its booked steps pass 0.5 ms, or it was blind for long enough to miss as much. That ends when all regions report like offsets after a step that none could have missed, or on `--settle`, which then restores only speed.
    *Delete* the simulated operator, and the known issues of smears, unseen steps and covers that stay wide.
-5. **Converging.** Replace `follow_witness`'s expectations and `has_parted` by the rule above, and take doubts by `Region::borne_out`. Doubts already spread [only where that keeps order](bugs/doubts-spread-by-reboots.md).
+5. **Converging.** Replace `follow_witness`'s expectations and `has_parted` by the rule above, and take doubts by `Region::borne_out`. A first try at that [misordered a region](bugs/doubts-spread-by-reboots.md), where doubts still decide order.
    The rule for witnesses is not built. The new seeds found no masters that fail to converge, and the modelled rule would lose the case in which one master of three follows another beside a dead one.
 
 Within a region, [the rule for giving offsets back](bugs/offset-given-back-alone.md) already goes by measurement, and stays. So does the cover of 2f+1 masters, which [nothing but a source or more masters can replace](bugs/liar-among-sourceless-masters.md).

@@ -6,11 +6,9 @@
 
 **The cause.** A master that sets its clock took over the worst doubts of those that it followed. So one master's doubts, which a quorum outvotes, became a quorum's.
 
-**The fix.** Any quorum may have only one honest master, so each honest master's doubts are enough by themselves. A master therefore takes those of the `liars` + 1 least doubtful, of which one is honest.
-Among three masters that is still both others. But if its saved offset still gives their time, its source is where it left it. It then knows as much as after a pause: it keeps its own doubts, which it now reads back from its file, and adds those that more than `liars` share. `heeded` in `master/setting.rs` has the rule.
+**The fix.** It still takes the worst. But [doubt now decides no transfer's order between regions](../time-without-history.md), and it ends by itself, so it stops nothing.
 
-**What is left.** Of 2 × `liars` + 1 masters, one that returns to another offset, or on an empty disk, still takes the worst. The one with doubts may then be the only honest master that saw a step. That ends only when [doubt decides no transfer's order](../time-without-history.md).
+**A fix that was wrong.** A master whose saved offset still gave the time kept its own doubts, as after a pause, and added only those that more than `liars` shared. That passed the script and 900 new seeds.
+Seed 3000007441 then misordered one region by 139 µs. Two masters of three rebooted, the liar among them, while small steps hid in their downtime. They followed the one honest witness, and dropped its doubts. Their own offset proved nothing, since they had chosen it only for being near the witness's.
 
-**The cost.** None. No message or file changed.
-
-**The test.** `a_reboot_does_not_spread_the_doubts_of_one_flapping_source` in `sim/src/timekeeping/converging.rs`.
+**The tests.** `a_reboot_does_not_spread_the_doubts_of_one_flapping_source` in `sim/src/timekeeping/converging.rs`, and that seed in `seeds_that_once_failed_pass`.

@@ -176,15 +176,12 @@ impl Master {
         assert_eq!(options.validate(), Ok(()));
         let Saved { ceiling, host, restarted, offset, steps, leases, running } =
             saved.unwrap_or_default();
-        let (spread, doubt) =
-            running.as_ref().map(|it| (it.source.spread(), it.source.doubt)).unwrap_or_default();
         let running = running.filter(|it| it.boot == options.boot);
         let running =
             running.and_then(|it| Some(Running { line: it.line.resumed(now, ceiling)?, ..it }));
         let must_wait = running.is_none() && ceiling != Timestamp::ZERO;
         let mut source = Source::default();
-        source.set_offset(offset, spread);
-        source.doubt = doubt;
+        source.set_offset(offset, Default::default());
         source.steps = steps;
         let (line, is_witness) =
             (running.as_ref().map(|it| it.line), running.as_ref().is_some_and(|it| it.is_witness));

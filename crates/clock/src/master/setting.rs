@@ -128,8 +128,7 @@ impl Master {
         } else if let Some((time, keepers)) = ours.kept(false) {
             let offset = agreed_offset(keepers.iter().map(|it| it.status.offset), ours.liars);
             let is_usable = is_narrow(time) || self.explains(time, offset, now);
-            let proposal = self.follow(time, offset, now);
-            let proposal = proposal.after(self.heeded(keepers, proposal.offset, ours), NEAR);
+            let proposal = self.follow(time, offset, now).after(keepers, NEAR);
             return is_usable.then_some(proposal).ok_or(Stage::NoQuorum);
         } else if ours.reports.len() < ours.quorums.time {
             return Err(Stage::NoQuorum);
@@ -173,8 +172,7 @@ impl Master {
                 it.doubts.blindness =
                     (time.latest - ours.earliest).max(ours.latest - time.earliest);
             }
-            let heeded = least_doubtful(keepers, ours.liars + 1);
-            Ok(Proposal { far, ..it.after(heeded, UNSEEN_MAX) })
+            Ok(Proposal { far, ..it.after(keepers, UNSEEN_MAX) })
         } else if is_patient && !ours.is_all_heard() || far.iter().any(|it| it.time().is_some()) {
             Err(Stage::NoQuorum)
         } else {
@@ -186,19 +184,6 @@ impl Master {
                 }
             }
         }
-    }
-
-    /// Those of our region whose doubts we take over with that offset. One honest master's are enough. If our source is
-    /// where we left it, then our own are, as after a pause, and we add only what more than `liars` share.
-    fn heeded<'a>(
-        &self,
-        followed: Vec<&'a Report>,
-        offset: Span,
-        ours: &'a Region,
-    ) -> Vec<&'a Report> {
-        let own = ours.reports.last().filter(|_| self.has_served() && offset == self.source.offset);
-        let shared = own.map_or(usize::MAX, |_| followed.len().saturating_sub(ours.liars));
-        least_doubtful(followed, shared.min(ours.liars + 1)).chain(own).collect()
     }
 
     /// Whether that time is our source's plus that offset.
@@ -261,8 +246,7 @@ impl Master {
                 .reports
                 .iter()
                 .filter(|it| it.witness.is_some() && (it.status.offset - offset).abs() <= NEAR);
-            let heeded = self.heeded(followed.collect(), offset, ours);
-            let proposal = self.follow(source.shifted(offset), offset, now).after(heeded, NEAR);
+            let proposal = self.follow(source.shifted(offset), offset, now).after(followed, NEAR);
             return Some((proposal, is_expected));
         }
         let lag = |it: Witness| if are_a_quorum { Span::ZERO } else { it.lag };
@@ -389,9 +373,4 @@ fn highest_honest(times: impl Iterator<Item = Timestamp>, liars: usize) -> Optio
     let mut times: Vec<_> = times.collect();
     times.sort_unstable();
     times.get(times.len().saturating_sub(liars + 1)).copied()
-}
-
-fn least_doubtful(mut reports: Vec<&Report>, count: usize) -> impl Iterator<Item = &Report> {
-    reports.sort_by_key(|it| it.spread.0 + it.spread.1 + it.blindness.unwrap_or_default());
-    reports.into_iter().take(count)
 }

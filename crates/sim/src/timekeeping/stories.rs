@@ -50,8 +50,16 @@ fn seeds_whose_regions_part_unseen_misorder_no_transfer() {
     assert_sound(PARTED_FROM..PARTED_FROM + 100);
 }
 
+/// Sources that slew by 500 ppm seem to step all the time, and masters that have rebooted wait until that ends.
+#[test]
+#[should_panic(expected = "waits for a step to reach all sources")]
+fn known_bug_a_fast_slew_of_all_sources_keeps_rebooted_masters_waiting() {
+    assert_sound([VARIED_FROM + 7_490]);
+}
+
 #[test]
 fn seeds_that_once_failed_pass() {
+    assert_sound([VARIED_FROM + 7_441]);
     assert_sound([
         5_120, 5_294, 5_335, 13_177, 21_073, 21_699, 23_462, 23_834, 29_467, 37_170, 37_887,
         38_929, 39_084, 40_260,
