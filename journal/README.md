@@ -76,6 +76,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [sections](sections.md): the log and the leaders work by the block.
 - [precedence](precedence.md): who goes first on a wallet.
 - [sums-of-debits](sums-of-debits.md): sums of debits, and a budget for each turn.
+- [reads-by-rows](reads-by-rows.md): why strong reads moved up, dealing by the last wallet, and why the median read waits for a transfer.
+- [small-sections](small-sections.md): the commit path among many groups, and a design that lost.
 
 **The clock**
 - [reference-time](reference-time.md): where true time came from at first.
@@ -110,6 +112,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [a-shorter-commit-wait](a-shorter-commit-wait.md): what the slewing clock gained for callers.
 - [time-without-history](time-without-history.md): time without a history of steps.
 - [placing-the-masters](placing-the-masters.md): the masters as a quorum like a group's.
+- [waiting-for-far-clocks](waiting-for-far-clocks.md): order between regions by measured clocks. It replaces the history of steps.
 
 **Replication and recovery**
 - [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
@@ -183,6 +186,9 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [idle-nodes](idle-nodes.md): what wakes a node that has nothing to do.
 - [callers-that-wait](callers-that-wait.md): designs for unary callers, none of which was kept.
 - [overload-at-the-door](overload-at-the-door.md): overload from many small callers.
+- [packets-across-regions](packets-across-regions.md): gaps on every link, longer rounds, and when groups propose.
+- [admission-by-cost](admission-by-cost.md): what each kind of request costs, strain for each leader, and tokens that share a thread by time.
+- [starved-nodes](starved-nodes.md): telling what others take from a node from what its own work costs it.
 
 **The cluster**
 - [placement](placement.md): where groups live, with no coordinator.

@@ -74,6 +74,8 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [leader-without-the-store](leader-without-the-store.md) †: a node that alone could not reach the archive's store kept the lead.
 - [wide-replacement](wide-replacement.md): the replacement of a wide hold ended every node.
 - [memory-was-not-counted](memory-was-not-counted.md): wide payouts and open holds ran nodes out of memory.
+- [check-of-holds-took-the-lane](check-of-holds-took-the-lane.md): the check of four million reservations was paced by wallets alone.
+- [full-line-for-the-disk](full-line-for-the-disk.md): a flood of old ids made a lane refuse reads of the present.
 
 ## Backups, restores and cursors
 - [audit-shortened-a-series](audit-shortened-a-series.md): a write-off during an audit cut a minute off the backup.
@@ -111,6 +113,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [limited-statement-looked-complete](limited-statement-looked-complete.md): a statement that its limit cut short looked complete.
 - [watermark-of-an-empty-partition](watermark-of-an-empty-partition.md): a partition without groups sent a watermark from the future.
 - [seals-of-old-restores-and-holds](seals-of-old-restores-and-holds.md): a receipt proved too much after an old restore, and too little of a hold.
+- [feed-waited-for-the-present](feed-waited-for-the-present.md): every page of the feed waited a round trip or two between regions.
 
 ## The references, and one machine's clock
 For the rules as they stand, see clock.md.
@@ -180,6 +183,7 @@ For the rules as they stand, see Joining.
 - [offset-given-back-alone](offset-given-back-alone.md): a master gave a step back that its peers had not had.
 - [liar-among-sourceless-masters](liar-among-sourceless-masters.md): a two-faced liar parted three masters that had no sources.
 - [masters-that-all-went-back](masters-that-all-went-back.md): two sleepers believed masters that had all gone back.
+- [regions-parted-unseen](regions-parted-unseen.md): regions whose sources parted unseen misordered transfers.
 
 ## Clocks that did not serve
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
@@ -208,6 +212,11 @@ For the rules as they stand, see Joining.
 - [new-master-raised-the-quorum](new-master-raised-the-quorum.md): a master that could not serve yet raised the quorum.
 - [retired-regions-masters](retired-regions-masters.md): after a power cut, masters waited for a retired region.
 - [offset-lost-in-the-upgrade](offset-lost-in-the-upgrade.md): the upgrade dropped `time_offset_s` on hosts with only a master.
+- [steps-stopped-payments](steps-stopped-payments.md): steps of the sources stopped payments until an operator came.
+- [doubts-spread-by-reboots](doubts-spread-by-reboots.md): a reboot spread the doubts of one flapping source.
+- [ring-stopped-the-time](ring-stopped-the-time.md): a ring of nodes had no time.
+- [frozen-master-beside-dead-ones](frozen-master-beside-dead-ones.md): a frozen master beside dead ones stopped the time.
+- [restart-counted-an-absent-master](restart-counted-an-absent-master.md): a restarted master counted a successor that did not run.
 
 ## A restored machine that went unnoticed
 For the rules as they stand, see [Restored machines](../../docs/replication.md#restored-machines).
@@ -426,6 +435,9 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [import-over-a-slow-link](import-over-a-slow-link.md): `import` never ended over a slow link.
 - [export-drafts](export-drafts.md): an export left hidden files of payments, and widened a mode.
 - [export-misread](export-misread.md): readers of an exported CSV changed its text.
+- [set-moved-a-quorum](set-moved-a-quorum.md): one `set` of ports stopped all payments.
+- [node-never-ran-a-master-again](node-never-ran-a-master-again.md): a node whose master was moved never ran one again.
+- [whole-beside-outdated-masters](whole-beside-outdated-masters.md): `whole` passed while separate masters counted one that had gone.
 
 ## Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -475,6 +487,11 @@ For the rules as they stand, see [policy.md](../../docs/policy.md#a-sick-node).
 - [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.
 - [starved-leader-drops](starved-leader-drops.md) †: a badly starved leader dropped a healthy voter.
 - [links-fed-their-own-lateness](links-fed-their-own-lateness.md) †: late links made each other later.
+- [starved-leader-stays](starved-leader-stays.md): a starved leader kept its groups, and busy nodes gave theirs up.
+- [groups-move-in-a-heap](groups-move-in-a-heap.md): groups all left for one peer, and all came back at once.
+- [recovery-feeds-itself](recovery-feeds-itself.md): groups without leaders kept out those that had one.
+- [slow-leader-sheds-healthy-groups](slow-leader-sheds-healthy-groups.md): one slow leader made nodes refuse transfers between healthy groups.
+- [dear-requests-stop-payments](dear-requests-stop-payments.md): one token's dear requests stopped another's payments.
 
 ## Credentials
 - [console-after-a-new-authority](console-after-a-new-authority.md): after a new authority, the console showed a total outage.
