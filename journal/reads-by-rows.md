@@ -29,8 +29,9 @@ But those transfers are the leader's own, and nobody hears of one before it is p
 A wallet in a slice also no longer waits for the third region's answer if its claims end first.
 Our first version forgot that answer for a wallet that left its slice, which cost it half a round trip. The test missed it, since the filter had also hidden the simulator's random unpacking. A p99 at short periods showed it.
 
-**A far witness.** With one machine in each region, a strong read at home took a round trip for its stamp and another for the leader's followers. The front now asks both at once, and a quiet wallet takes one round trip.
-Under `peak` at 20,000/s the median fell only from 124 to 121 ms, for the reason at the end, and the nodes' cores from 2.43 to 2.26.
+**A far witness.** With one machine in each region, a strong read at home took a round trip for its stamp and another for the leader's followers. The front now asks both at once, and a quiet wallet took one round trip.
+[Order between regions](time-without-history.md) then made that 1.6. The stamp is the far witness's time, half a round trip after the request. A second clock must pass it by another half, and its word takes a third half to come.
+Before that, under `peak` at 20,000/s, the median fell only from 124 to 121 ms, for the reason at the end, and the nodes' cores from 2.43 to 2.26.
 
 On six real nodes in three regions at 15,000/s, with 18 groups, the reads asked twice fell from 0.6% to 0.04%, and the frames by a tenth. That was one run on an overloaded host, which showed no change in latency or CPU.
 

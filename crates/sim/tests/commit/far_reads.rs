@@ -149,12 +149,13 @@ fn a_leased_read_of_a_quiet_wallet_at_home_leaves_no_region() -> Result<(), Viol
 }
 
 /// Its witness and its leader's followers are both in other regions, and are asked at the same time.
+/// The read then waits until a far clock shows that all regions have passed its stamp, which makes 150% at least.
 #[test]
-fn with_one_node_in_each_region_a_strong_read_at_home_takes_one_round_trip() -> Result<(), Violation>
-{
+fn with_one_node_in_each_region_a_strong_read_at_home_takes_under_two_round_trips()
+-> Result<(), Violation> {
     let mut regions = Regions::of_nodes(3, 60)?;
     let slowest = regions.slowest(&[READER], ReadAt::Strong)?;
-    assert!(slowest < 125, "{slowest}%");
+    assert!(slowest < 175, "{slowest}%");
     regions.world.judge()
 }
 
