@@ -21,3 +21,5 @@ A peer that serves is no reason to refuse `--create`, since founders are formatt
 **The cost.** Each waits 0.3 s for masters that are down, as they are when a cluster is founded. A write-off whose newest file is lost for good now needs the masters' memory erased first.
 
 **What is left.** With all who know better down, the slip looks the same as the intended use.
+
+A tester also showed that `--create` is accepted for the nodes of a lost region, while another region serves. A node tells only its own region's masters that it has run, so asking the others would find nothing. Its peers have heard from it, but no command can ask them that. Either nodes must tell every region's masters, or peers must answer that question. `known_bug_a_node_of_a_lost_region_is_not_created_again` shows it.

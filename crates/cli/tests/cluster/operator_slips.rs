@@ -1,6 +1,6 @@
 //! Commands that would lose transfers, and that a peer or a time master knows to be mistakes.
 
-use meridian_cluster::ClusterFile;
+use meridian_cluster::{ClusterFile, LocalLayout};
 use meridian_fleet::Goal;
 
 use crate::harness::eventually;
@@ -27,6 +27,25 @@ fn a_node_that_has_lost_its_disk_is_not_created_again() {
     hosts.boot("node1");
     hosts.wait_for(Goal::Whole);
     assert_eq!(hosts.balances(OPERATOR), [90, 110]);
+}
+
+/// Only the masters of a node's own region remember it, and its peers are not asked.
+#[test]
+#[should_panic(expected = "node1 was created again beside peers that have heard from it")]
+fn known_bug_a_node_of_a_lost_region_is_not_created_again() {
+    let mut layout = LocalLayout { masters: 3, ..layout(3) };
+    (layout.shape.regions, layout.shape.settings.liars) = (3, 1);
+    let mut hosts = Hosts::start(&layout);
+    hosts.cluster.open(2, 100);
+    hosts.pay(1);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    hosts.destroy("node1");
+    hosts.run("node1", "node --name node1 --create").fails(1, "start it without --create");
+    for master in hosts.file(OPERATOR).masters_in(1) {
+        hosts.cluster.fleet.kill(&master.name).unwrap();
+    }
+    let is_created = hosts.run("node1", "node --name node1 --create").0.status.success();
+    assert!(!is_created, "node1 was created again beside peers that have heard from it");
 }
 
 /// The old file does not list node3, which may have the only copy of the last transfers.

@@ -92,7 +92,7 @@ pub struct Measured {
     pub seconds: f64,
     /// The share of the time that the crew wanted a core and had none.
     pub withheld: f64,
-    /// See [`Stops`].
+    /// See `Stops`.
     pub stopped: f64,
     /// The share of its cores that the process used.
     pub of_cores: f64,
