@@ -6,13 +6,13 @@ use meridian_api::{Bearer, MESSAGE_BYTES_MAX, failure_of, pb};
 use meridian_cluster::Role;
 use meridian_fleet::block_on;
 use meridian_model::limits::{BURST, LONG_READS, Limit};
-use meridian_model::{Failure, ReadAt, Refusal, Reply};
+use meridian_model::{Failure, Overload, ReadAt, Refusal, Reply};
 use meridian_time::Span;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Channel;
 
 use crate::access::{channel, token};
-use crate::harness::{Cluster, eventually, transfer};
+use crate::harness::{Cluster, eventually, small, transfer};
 use crate::limits::Confined;
 use crate::raw::*;
 use crate::tokens::add;
@@ -140,4 +140,33 @@ fn a_payers_flood_of_ordinary_transfers_does_not_overload_the_node_for_other_pay
     let is_harmed = (0..30).any(|_| block_on(beside_a_flood()).is_some());
     drop(cluster);
     assert!(!is_harmed, "one payer's flood has another's transfers refused");
+}
+
+/// Across regions, one large opening is more than the lanes start at once.
+#[test]
+fn a_large_opening_gets_none_of_its_own_tokens_payments_refused_for_overload() {
+    let mut layout = small();
+    (layout.shape.regions, layout.shape.settings.simulated_wan_round_trip_ms) = (3, 60);
+    (layout.lanes, layout.shape.shards) = (1, 3);
+    let cluster = Cluster::start_with(&layout);
+    cluster.open(30, 1_000_000);
+    let mut ledger = block_on(connect(&cluster, &token(&cluster, Role::Operator)));
+    let (mut paid, mut refused) = (0, vec![]);
+    std::thread::scope(|scope| {
+        let opening = scope.spawn(|| cluster.open(4_000_000, 1_000_000));
+        for id in (1..).take_while(|_| !opening.is_finished()) {
+            let legs = [(1 + id % 30, -1), (1 + (id + 7) % 30, 1)];
+            match block_on(ledger.transfer(pb::Transfer::from(&transfer(id.into(), &legs)))) {
+                Ok(_) => paid += 1,
+                Err(status) => refused.extend(failure_of(&status)),
+            }
+        }
+    });
+    let is_blamed = |it: &Failure| {
+        matches!(
+            it,
+            Failure::Refused(Refusal::Overloaded { cause: Overload::Full | Overload::Lasting, .. })
+        )
+    };
+    assert!(paid > 0 && !refused.iter().any(is_blamed), "{paid} were paid, beside {refused:?}");
 }

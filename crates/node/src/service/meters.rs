@@ -21,7 +21,7 @@ use super::access::Permit;
 use super::deadline::Deadline;
 use super::door::{self, Kind};
 use crate::lane::{Lanes, Submission};
-use crate::port::Place;
+use crate::port::{Place, TokenId};
 
 const KINDS: usize = Metered::ALL.len();
 /// What the task takes in which a submission waits.
@@ -43,6 +43,15 @@ fn first_read_at(request: &Request) -> Timestamp {
         }
         Request::Balances { at: ReadAt::Timestamp(at), .. } | Request::Wallets { at, .. } => at,
         _ => Timestamp::MAX,
+    }
+}
+
+/// A token's openings take their turns as if they were another's. One call keeps the lanes full of them, and sends
+/// again what is refused. The same token's payments must not be taken for the cause of that.
+fn token_in_lanes(token: TokenId, request: &Request) -> TokenId {
+    match request {
+        Request::Open { .. } | Request::OpenNamed { .. } => !token,
+        _ => token,
     }
 }
 
@@ -257,12 +266,13 @@ impl Caller {
             Request::Transfer(_) => Some(Kind::Write),
             _ => Some(Kind::Read),
         };
+        let token = token_in_lanes(self.permit.id, &request);
         let (submission, reply) = Submission::one(request);
         let Some(millis_left) = deadline.left() else {
             return Reply::Failed(Refusal::Expired.into());
         };
         let conditions = Conditions { millis_left, seen: Timestamp::from_nanos(seen) };
-        let submission = submission.by(self.permit.id).on(vec![conditions]);
+        let submission = submission.by(token).on(vec![conditions]);
         match kind {
             Some(Metered::Page) if self.meters.archiving.is_some() => {
                 let asked = tokio::spawn(self.clone().ask_for_page(lane, submission, reply));
