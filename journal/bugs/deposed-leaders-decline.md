@@ -11,7 +11,7 @@ Reconciling took any outcome with a leg in that group for the listed transfer. S
 
 **The price.** While a group reconciles, a resend or lookup of an old decline waits for the groups of its legs, as a new transfer does.
 
-**The feed** still had the decline, and so did seals, backups and sinks. It now leaves out a decline that is from before a loss and whose identity is marked. `audit --transfers` names the transfer as half applied.
+**The feed** still had the decline, and so did seals, backups and sinks. It now leaves out a decline that is from before a loss, [but above its time](old-decline-stopped-the-feed.md), and whose identity is marked. `audit --transfers` names the transfer as half applied.
 To hide it only once it is marked would let an early reader see it. So a page with such a decline waits while a group of its legs has yet to list its postings, and no page is served between a write-off and the record of its loss.
 A decline from after the loss stays even if its id is marked later, since readers may have seen it. A seal that 0.5.0 made over a false decline no longer matches in a recheck.
 `a_deposed_leaders_decline_of_a_paid_transfer_is_never_in_the_feed` failed before.

@@ -49,7 +49,7 @@ impl<B: Book> Ledger<B> {
             let event = if let Some(opening) = openings.next_if(is_next) {
                 self.with_names(opening)?
             } else if let Some((position, decision)) = decisions.next() {
-                if self.is_overruled(&decision)? {
+                if self.is_overruled(position.timestamp, &decision)? {
                     continue;
                 }
                 let Decision { transfer, outcome, .. } = decision;

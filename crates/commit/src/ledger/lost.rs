@@ -36,12 +36,17 @@ impl<B: Book> Ledger<B> {
 
     /// Whether it is the decline of a deposed leader that survived a write-off, and whose successor paid the transfer.
     /// That cannot be told until each group with a leg has listed what it has posted for us.
+    /// One that is `filed` at or below a loss's time had been committed by then, and is not in doubt.
     #[inline]
-    pub(super) fn is_overruled(&self, decision: &Decision) -> Result<bool, Unreadable> {
+    pub(super) fn is_overruled(
+        &self,
+        filed: Timestamp,
+        decision: &Decision,
+    ) -> Result<bool, Unreadable> {
         let (agreement, Decision { transfer, outcome, attempt, .. }) =
             (&self.state.agreement, decision);
         if outcome.verdict == Verdict::Confirmed
-            || agreement.losses.iter().all(|it| it.term <= attempt.term)
+            || agreement.losses.iter().all(|it| it.term <= attempt.term || filed <= it.after)
         {
             return Ok(false);
         }

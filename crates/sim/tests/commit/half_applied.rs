@@ -407,3 +407,28 @@ fn a_deposed_leaders_decline_of_a_paid_transfer_is_never_in_the_feed() -> Ending
     assert_eq!(decided(story.reply(whole)), Some(vec![story.identity(later)]));
     Ok(())
 }
+
+#[test]
+fn a_decline_from_before_all_that_was_lost_does_not_wait_for_the_payees_group() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([payer, friend], [payee]) = (story.open(0, [5, 0]), story.open(1, [0]));
+    let declined = story.send(&[(payer, -7), (payee, 7)]);
+    assert_ne!(story.verdict(declined), Verdict::Confirmed);
+    let (at, after) = (story.world.now(), Position::end_of(Timestamp::ZERO));
+    story.wait(SECOND)?;
+    assert!(story.pays(&[(payer, -1), (friend, 1)]));
+    story.wait(SECOND)?;
+    let [survivor, lost @ ..] = story.nodes(0);
+    story.stop(&lost);
+    story.begin_write_off(&lost, "write_offs")?;
+    story.stop(&story.nodes(1));
+    story.wait(SECOND * 10)?;
+    assert!(story.status(0).reconciling.is_some());
+    let page = Request::Scan { group: 0, at, scan: Scan::Feed { after }, limit: 100 };
+    let call = story.world.ask(Endpoint { node: survivor, lane: 0 }, page).unwrap();
+    let reply = story.reply(call);
+    let Reply::Page(page) = reply else { panic!("{reply:?}") };
+    let Rows::Feed(rows) = page.rows else { panic!("{page:?}") };
+    assert_eq!(rows.events.last().unwrap().position.identity, story.identity(declined));
+    Ok(())
+}
