@@ -46,7 +46,7 @@ The 2 to 3 ms are the covers' reach: the far participant's stamp lies that far a
 
 - **A group within one region,** or regions at unequal distances, wait for one way to the farthest. In the masters' simulator a transfer's wait is 37 ms from its stamp, where it was 4 to 7.
 - **A region without a quorum of regions** serves only the past after 10 s. Before, it also paid in the groups whose majorities it had. That hits the second of two regions, and one whose peers have lost only their masters.
-  It [cannot tell](../crates/sim/src/timekeeping/far.rs) dead masters from ones that go on and get ahead. `master --settle` is the operator's word on that.
+  It [cannot tell](../crates/sim/src/timekeeping/far.rs) dead masters from ones that go on and get ahead. `master --release` is the operator's word on that. It was `--settle` at first, which the runbook advises for mere doubt.
 
 ## Not taken
 
@@ -69,5 +69,6 @@ These two have `known_bug_…` tests, and need sources that are apart as well:
 - Like offsets show that two regions have had the same steps. So do like sums of the steps' sizes. The model refuted both: a region may miss one step, and see the next first.
 - A region's offset is that of its quorum. One honest master may differ, and serve with liars. Seed 40260 misordered by 0.1 ms, so reports now have the range of offsets that the master allows for.
 - Steps in quick succession can count as one. A region that had only the large one then passed for having the small one too, and seed 1000007143 misordered two local answers.
+- A region counts as lately heard by when it was asked. With a round trip of 1.2 s it never was, and lost its lease.
 - A node can go by each master's newest word on the far regions. One slow answer beside a liar then added 47 ms.
 - A master that sets its clock has a narrow cover. It held its source's time under the old offset for 7.5 s, which could be a day off.

@@ -55,8 +55,8 @@ pub fn reference(args: ReferenceArgs) -> anyhow::Result<()> {
 pub struct MasterArgs {
     #[command(flatten)]
     process: ProcessArgs,
-    /// Let the running master restart the time without the masters that it waits for, and exit. If those have told a
-    /// later time, and the sources are behind that, timestamps can go back.
+    /// Let the running master go on without the masters or regions that it waits for, and exit. If those have told a
+    /// later time, or are only cut off, timestamps can go back or be out of order.
     #[arg(long)]
     release: bool,
     /// Tell the running master that every region's sources have taken the steps which it has seen, and that the

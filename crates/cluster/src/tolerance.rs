@@ -282,7 +282,7 @@ impl fmt::Display for Tolerance {
             if it.stops_the_others {
                 write!(
                     f,
-                    "\nThe other region goes on without region {} only after `meridian master --settle`.",
+                    "\nThe other region goes on without region {} only after `meridian master --release`.",
                     it.region
                 )?;
             }

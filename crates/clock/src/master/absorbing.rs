@@ -38,7 +38,6 @@ impl Master {
     pub fn settle(&mut self) {
         (self.source.steps.awaited, self.is_unsaved) = (Span::ZERO, true);
         self.take_the_silent_as_down();
-        self.do_without_silent_regions();
     }
 
     /// If enough masters of our region keep up with us, the offsets at which our interval would hold theirs,

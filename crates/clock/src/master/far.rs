@@ -152,10 +152,10 @@ impl Master {
             Vec::from_iter(far.iter().map(|it| Vec::from_iter(it.heard.iter().filter(counts))));
         for (region, near) in far.iter().zip(&near) {
             let covers = Vec::from_iter(near.iter().map(|it| it.cover.project(now)));
-            let asked = nth_highest(region.quorum, near.iter().map(|it| it.asked));
-            if let Some((interval, asked)) = agreed_by(region.quorum, &covers).zip(asked) {
+            let heard = nth_highest(region.quorum, near.iter().map(|it| it.cover.at));
+            if let Some((interval, heard)) = agreed_by(region.quorum, &covers).zip(heard) {
                 let sample = Estimate { at: now, interval, drift: Drift::UNDER_MASTERS };
-                self.leases.hear(region.number, sample, asked, now);
+                self.leases.hear(region.number, sample, heard, now);
             }
         }
         let ours = Vote {

@@ -146,9 +146,9 @@ impl Leases {
         self.samples.retain(|&region, _| all.contains(region));
     }
 
-    /// A quorum of its masters that were `asked` then or later have given this sample.
-    pub fn hear(&mut self, region: u16, sample: Estimate, asked: Monotonic, now: Monotonic) {
-        let until = asked + LATELY + LEASE_ENDED;
+    /// A quorum of its masters that were `heard` then or later have given this sample.
+    pub fn hear(&mut self, region: u16, sample: Estimate, heard: Monotonic, now: Monotonic) {
+        let until = heard + LATELY + LEASE_ENDED;
         if until <= now && !self.listed.contains_key(&region) {
             return;
         }

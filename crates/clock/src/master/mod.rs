@@ -250,10 +250,10 @@ impl Master {
     }
 
     /// The operator's word that the masters which do not answer have kept no later time. Any quorum that
-    /// has it may then restart the time.
+    /// has it may then restart the time, and a region that hears no quorum of regions goes on without the silent ones.
     pub fn release(&mut self) {
         self.is_released = self.live_line(self.ticked).is_none();
-        if self.is_released {
+        if self.is_released || self.order.is_none() {
             self.do_without_silent_regions();
         }
     }

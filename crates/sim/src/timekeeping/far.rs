@@ -45,7 +45,7 @@ impl Run {
     }
 
     /// The longest that a transfer waits in that region, from its stamp on.
-    fn wait_in(&self, region: usize) -> Span {
+    pub(super) fn wait_in(&self, region: usize) -> Span {
         let told = |node| Told::new(node, region, self.read(node).expect("it serves"));
         hosts(region).map(|node| told(node).transfer.width()).max().unwrap()
     }
@@ -75,6 +75,32 @@ fn a_transfer_waits_for_one_way_to_the_farthest_region_and_a_local_answer_for_no
 }
 
 #[test]
+fn regions_keep_their_leases_however_far_apart() -> Ending {
+    for one_way in [250, 600] {
+        let mut run = begin(3, None)?;
+        run.masters.layout.wan_delay = millis(one_way);
+        run.run_for(secs(30))?;
+        assert_under(run.watch(&[0, 1, 2], secs(60))?, one_way + 12);
+    }
+    Ok(())
+}
+
+/// It would come back an hour ahead of the others, and so count as silent.
+#[test]
+fn a_region_that_restarted_the_time_alone_would_not_be_heard_again() -> Ending {
+    let play = |mistake| {
+        let mut run = begin(3, mistake)?;
+        run.step_sources(0..9, secs(3_600));
+        run.run_for(secs(10))?;
+        run.reboot(hosts(0));
+        run.run_for(secs(12))?;
+        run.recover_within(secs(30)).map(drop)
+    };
+    assert!(play(Some(Mistake::RestartsAlone)).is_err_and(|it| it.check == Check::Progress));
+    play(None)
+}
+
+#[test]
 fn a_smear_in_one_region_misorders_no_transfer_and_its_wait_stays_bounded() -> Ending {
     for (regions, smearing, by) in [(3, 0, 200), (3, 2, -200), (2, 0, -200), (2, 1, -200)] {
         let play = |mistake| {
@@ -83,7 +109,8 @@ fn a_smear_in_one_region_misorders_no_transfer_and_its_wait_stays_bounded() -> E
             run.watch(&Vec::from_iter(0..regions), secs(1_200))
         };
         assert_misorders(play(Some(Mistake::WaitsForNoRegion)));
-        assert_under(play(None)?, 70);
+        // One way to the edge of what the samples allow, one way back, and a cover at each end.
+        assert_under(play(None)?, 2 * 30 + 2 * 8);
     }
     Ok(())
 }
@@ -188,6 +215,9 @@ fn an_operator_lets_a_region_go_on_without_the_others() -> Ending {
         run.run_for(secs(15))?;
         assert!(run.read(3 * last).is_none());
         run.settle();
+        run.run_for(secs(1))?;
+        assert!(run.read(3 * last).is_none(), "that word is only about steps and offsets");
+        run.masters.release();
         run.run_for(secs(1))?;
         assert_under(run.watch(&[last], secs(5))?, 8);
         (0..3 * last).for_each(|it| run.masters.start(it));

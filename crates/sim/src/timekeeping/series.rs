@@ -5,6 +5,9 @@ use meridian_clock::planted::Mistake;
 use super::stories::{Ending, begin};
 use super::*;
 
+/// In ms: one way between the regions, as far again for each of two that stray from the third, and their covers.
+const WAIT_MAX: i64 = 3 * 30 + 20;
+
 /// Region 0's counters run fast by `ppm` and the others' slow, and the sources of each are so many microseconds wide.
 fn with_sources(widths: &[i64], ppm: i64, mistake: Option<Mistake>) -> Result<Run, Violation> {
     let mut run = begin(widths.len(), true, mistake)?;
@@ -31,8 +34,8 @@ impl Run {
         steps.into_iter().try_fold(Span::ZERO, |widest, by| {
             self.step_sources(hosts.clone(), micros(by));
             self.run_for(gap)?;
-            let covers = (0..self.nodes.len()).filter_map(|it| self.read_clock(it));
-            Ok(covers.map(|it| it.cover.width()).fold(widest, Ord::max))
+            assert!(self.longest_wait() < millis(WAIT_MAX), "{}", self.longest_wait());
+            Ok(widest.max(self.widest_cover()))
         })
     }
 }
@@ -98,9 +101,20 @@ fn such_steps_keep_order_while_the_regions_do_not_hear_each_other() -> Ending {
     for before_the_cut in [0, 16] {
         let mut run = with_sources(&[100, 8_000], 10, None)?;
         run.take_steps(0..5, vec![5_000; before_the_cut], secs(10))?;
-        run.cut_off(0..5, secs(1_000));
-        run.take_steps(0..5, vec![5_000; 16 - before_the_cut], secs(10))?;
-        run.take_steps(5..10, [5_000; 16], secs(40))?;
+        run.cut_off(0..5, secs(900));
+        let heals = run.now() + secs(900);
+        for (hosts, count, gap) in [(0..5, 16 - before_the_cut, 10), (5..10, 16, 40)] {
+            for _ in 0..count {
+                run.step_sources(hosts.clone(), millis(5));
+                run.run_for(secs(gap))?;
+                assert!(run.read(0).is_some());
+            }
+        }
+        assert!(run.read(NODES_PER_REGION).is_none(), "region 1 is no quorum");
+        run.run_for(heals - run.now())?;
+        run.recover_within(secs(1))?;
+        run.run_for(secs(200))?;
+        assert!(run.longest_wait() < millis(WAIT_MAX), "{}", run.longest_wait());
     }
     Ok(())
 }

@@ -69,12 +69,14 @@ fn many_steps_of_under_half_a_millisecond_keep_order() {
 }
 
 #[test]
-fn many_such_steps_widen_no_cover_if_they_reach_every_region() -> Ending {
+fn many_such_steps_cost_transfers_nothing_if_they_reach_every_region() -> Ending {
     let mut run = at_the_edge([micros(10), millis(1)])?;
     for _ in 0..40 {
         run.step_sources(0..10, micros(400));
         run.run_for(secs(10))?;
         assert!(run.widest_cover() < millis(10), "{}", run.widest_cover());
+        let wait = run.longest_wait() - run.masters.layout.wan_delay;
+        assert!(wait < millis(10), "a transfer waits {wait} more than one way");
     }
     Ok(())
 }
@@ -91,6 +93,9 @@ fn cover_after(
         run.run_for(secs(15))?;
     }
     run.run_for(secs(300))?;
+    // That has the far end of each of two covers.
+    let wait = run.longest_wait() - run.masters.layout.wan_delay;
+    assert!(wait < millis(15), "a transfer waits {wait} more than one way");
     Ok(run.widest_cover())
 }
 

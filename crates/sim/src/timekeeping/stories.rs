@@ -85,7 +85,7 @@ fn seeds_catch_each_planted_mistake() {
     // These have stories of their own.
     let drawn = Safeguard::OF_MASTERS
         .into_iter()
-        .filter(|it| !["restart-quorum", "far-wait"].contains(&it.0));
+        .filter(|it| !["restart-quorum", "far-wait", "restarting-together"].contains(&it.0));
     for (name, safeguard) in drawn.chain(ours) {
         let options = Options { without: Some(safeguard), trace: 0 };
         let is_wrong = |&seed: &u64| {
@@ -168,6 +168,11 @@ impl Run {
             .map(|it| self.read(it).expect("it serves").cover.width())
             .max()
             .unwrap()
+    }
+
+    /// The longest that a transfer waits anywhere, from its stamp on.
+    pub(super) fn longest_wait(&self) -> Span {
+        (0..self.masters.layout.regions).map(|it| self.wait_in(it)).max().unwrap()
     }
 
     /// Whether any node that serves has its leased reads wait for all regions.
