@@ -10,6 +10,16 @@ fn writes_of(group: GroupId) -> WindowId {
     WindowId::new(group, false)
 }
 
+/// Whether the lane or any leader's queue counts as overloaded.
+fn is_any_overloaded<T>(admission: &Admission<T>, now: Monotonic) -> bool {
+    admission
+        .queues
+        .iter()
+        .map(|it| it.strain)
+        .chain([admission.strain])
+        .any(|it| it.is_overload(now))
+}
+
 struct Scene {
     now: Monotonic,
     admission: Admission<(GroupId, Monotonic)>,
@@ -95,7 +105,7 @@ impl Scene {
     }
 
     fn is_overloaded(&self) -> bool {
-        self.admission.strain.is_overload(self.now)
+        is_any_overloaded(&self.admission, self.now)
     }
 
     fn slowest(&self, group: GroupId) -> Span {
@@ -172,7 +182,8 @@ fn overload_ends_with_its_cause_though_commits_take_longer_than_the_target() {
     scene.run(1_000, [30; 2]);
     scene.capacity = [10; 2];
     scene.run(2_000, [30; 2]);
-    assert!(scene.is_overloaded());
+    let strain_of = |group| scene.admission.queues[writes_of(group).index()].strain;
+    assert!([0, 1].map(strain_of).iter().all(|it| it.is_overload(scene.now)));
     scene.capacity = [50; 2];
     scene.run(1_000, [30; 2]);
     scene.run(1_000, [30; 2]);
@@ -258,7 +269,7 @@ fn a_queue_is_no_overload_just_after_a_third_of_the_groups_have_changed_leader()
             admission.queue(now, admission.seat(writes_of(0), 1), 0, ());
             admission.sweep(now, |_| false, |(), _| {});
         }
-        admission.strain.is_overload(at(1_490))
+        is_any_overloaded(&admission, at(1_490))
     };
     assert!(is_overloaded_after([9, 0]) && !is_overloaded_after([9, 9]));
 }
