@@ -9,6 +9,9 @@
 **The fix.** Peers within 10 ms of the best share the groups in the order of an election, in which a sick node now goes last.
 Under a heavy load each group has a turn of 300 ms to come back from another region, in a cycle of 12 s of true time. After a probation the cycle is 2.5 s.
 
+**A wrong guess.** At first only the distance and a peer's own word counted. In one seed of `a_few_starved_payers_do_not_block_the_merchants_reads`, a starved leader then chose a starved peer whose word was still on its way,
+and 31% of the reads were served. A peer whose round trips are much later than the other's is now passed over, and that seed serves 55%.
+
 **What it costs.** A region's groups stay abroad for up to 10 s longer, and their transfers take a round trip more meanwhile.
 
 **The tests** are in `crates/sim/tests/nodes/sick_node/returning.rs`.

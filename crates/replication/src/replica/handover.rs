@@ -192,6 +192,11 @@ impl Replica {
     /// Of voters that each have a cost in latency. Those that are about as good share a node's groups
     /// as they would if it died. By the cost alone, one that is nearer by a hair would get them all.
     fn best_of(&self, lane: View, voters: Few<(Span, ReplicaId)>) -> Option<ReplicaId> {
+        // Our own lateness is in the trips to all. One that adds much is slow too, and its word of that is still on the way.
+        let quickest = voters.iter().map(|it| self.lag_of(lane, it.1)).min()?;
+        let prompt = Span::from_nanos(quickest.as_nanos() * 5 / 4) + timing::TICK;
+        let voters: Few<_> =
+            voters.iter().copied().filter(|it| self.lag_of(lane, it.1) <= prompt).collect();
         let least = voters.iter().map(|it| it.0).min()?;
         let place = |voter: &ReplicaId| {
             let succession = lane.turn.config.topology.succession(self.group);
