@@ -147,7 +147,8 @@ fn a_cursor_of_release_0_3_0_is_refused_only_if_it_can_be_from_a_lost_history() 
 #[test]
 fn a_cursor_of_release_0_3_0_from_just_after_a_write_off_is_told_where_to_resume() {
     let mut layout = small();
-    (layout.nodes, layout.shape.groups) = (5, Some(1));
+    // With spare lanes, the new folders would be laid out as that release's never were.
+    (layout.nodes, layout.lanes, layout.shape.groups) = (5, 1, Some(1));
     let mut cluster = Cluster::create(&layout);
     let formats = vec![Upgrade { epoch: 0, format: 26, release: "0.3.0".into() }];
     ClusterFile { formats, ..cluster.fleet.cluster().clone() }.save().unwrap();
