@@ -45,6 +45,16 @@ Its own time counts at most 200 ms for each, so four windows took seconds.
 **Stalls counted when they were over.** A lane remembers them for 5 s. After a failover it fell sick as soon as its peers had forgotten theirs, and took its node's other lanes along.
 It now falls sick only while a stall is fresh. That comes from the times in the VMs' record, which were 2 to 6 s after the cut. The simulator did not repeat it.
 
+## On real processes
+Six nodes of one core each, in three regions, carried `peak` at 350,000/s on a quiet host. The build was `a0ee03c4`, and each row is one run. Before, the first case missed over a million requests.
+
+| a fee wallet's leader | missed | longest wait | a second's p99 |
+|---|---|---|---|
+| is stopped for 20 ms in each 30 | 0 | 5.1 s | about 1.3 s for 4 s, and as before the fault after 6 s |
+| shares its core with twelve busy loops | 0 | 3.1 s | about 1 s for 4 s, and again from 13 s after the fault |
+
+That second spell came when a probation would end, so the node was probably tried again. We did not trace it.
+
 ## What failed
 - *Comparing waits whatever the peers' are.* The test of a node beside 40 loops, whose peers have 25, then passed. But so did three nodes with 25 each, which all fell sick. Near 100% the wait is mostly noise.
 - *Timing late wake-ups in the lanes' own threads* was not built. A busy lane is stopped in the middle of a turn, and cannot tell that from a read of the disk.
