@@ -3,8 +3,12 @@
 The bugs that have been shown, and are not mended, are [the known issues](../docs/known-issues.md). The targets of speed that are missed are in [performance](../docs/performance.md) and [scale](../docs/scale.md).
 This page has the rest. Most of it comes from reading the code or from one run, and has not been tried again since its entry was written.
 
+## Could misorder
+- The masters' seed 3000020096 has a reading 69 ms below another node's earlier answer. It was one of 300 fresh seeds of its kind, is pinned by a test, and is not traced.
+- With sources that part unseen, seed 4000009375 misordered a transfer by 2.6 ms, and 4000009024 did not recover. Both pass since leases were lengthened for distant regions, which may only have changed their timing. The first fits [the liar that hides a lease](waiting-for-far-clocks.md#what-remains).
+
 ## Could stop or slow something
-- **Two starved machines of 18 made the healthy nodes refuse,** and [7.4M requests were missed in 14 s](where-the-time-goes.md#ten-minutes). We suspect a lane's one count of strain for all its leaders. No test shows it.
+- Failover may rest on lucky timing. `a_few_starved_payers…` and `a_starved_client…` pass with little to spare.
 - 65,536 ordinary elections may pass for a write-off, and over 600,000 currencies may be too many for an audit.
 - In one of 288 seeds in which a node kept losing archived objects amid other faults, a refund never ended. It was not traced.
 - `status` can call a node whole for a minute after [it has lost the archive's store](bugs/leader-without-the-store.md).

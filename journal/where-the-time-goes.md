@@ -230,3 +230,37 @@ One run each, in turn on the same VMs: 103 s at 1,200,000/s on a billion wallets
 
 **Why the last were last.** Only catching up has a tail. With 108 groups its last node had 18% stolen, and with 36 we found no such cause.
 **What it told us.** A third of the groups saves 30% of the CPU, but none of the writes, which the tunnel's cost follows. Most misses come when groups are handed back: 21 in one second, to nodes that then read 160% full. After the cut, survivors led from 0 to 18 groups.
+
+### After it, at `a0ee03c4`
+This is the run of ten minutes, with 36 groups, on other VMs than the table above. The region is away from second 230 to 350. No answer was wrong. [scale.md](../docs/scale.md) has the runs in turn with 0.5.0, and the restart of all nodes.
+
+| phase | the limit, s | half, 90% and all done, s | computing | sending | network stack | disk | stolen | idle | lanes: running, waiting for a core |
+|---|---|---|---|---|---|---|---|---|---|
+| start | 0.5 | 4, 4, 4 | 1% | 1% | 4% | 0% | 2% | 92% | 0%, 0% |
+| opening the wallets | 1.7 | 45, 45, 45 | 15% | 3% | 10% | 3% | 8% | 60% | 19%, 2% |
+| load | 603.06 | 605, 605, 605 | 17% | 3% | 16% | 5% | 10% | 48% | 29%, 7% |
+| failover | 0.25 | all within 1.5 | 22% | 3% | 16% | 8% | 10% | 40% | 27%, 9% |
+| catching up | 3.9 | 76, 102, 102 | 13% | 4% | 15% | 9% | 10% | 49% | 18%, 4% |
+
+| | the limit | before the cut | failover, 5 s | region away | catching up |
+|---|---|---|---|---|---|
+| missed/s, with reads | 0 | 0 | 0 | 127,000 | 117,000 |
+| a typical second's median, ms | 62 | 108 | 175 | 150 | 142 |
+| its p99 of those answered, ms | 62 | 184 | 889 | 255 | 313 |
+| mean time in the node, ms | 62 | 94 | 149 | 113 | 111 |
+| of that, until it has a timestamp | 0 | 8.5 | 14 | 9 | 10 |
+| of that, one sync; commit-wait | 0.2; 0 | 0.8; 2.4 | 0.9; 0.5 | 0.7; 0.7 | 0.8; 1.0 |
+| CPU for a transfer and its read, µs | 2.1 | 29 | 30 | 25 | 34 |
+| its frames; its writes to peers | 0.085; 0.085 | 0.57; 0.08 | 0.38; 0.05 | 0.42; 0.04 | 0.50; 0.07 |
+| handovers | | 5 | 4 | 6 | 30 |
+
+**Why the last were last.** The last node to catch up had 14% stolen, against a median of 11%, which does not explain its tail.
+The misses came in two bursts: 886 in seconds 286 and 287, and 26.6M from 334 to 366. From 336 to 357 one survivor's machine had up to seven cores waiting for its disk, whose writes were 1.5 s late. Two other survivors lost 1 to 5 cores to other guests throughout.
+Neither the failover nor the later hand-back of the groups missed a request, as both did before.
+
+**What stands in the way.**
+1. **A stalled disk beside a lost region** stops that node's groups, which have no third voter left. But they are a sixth of all, and up to 70% of the requests were missed. `shed_for_delay` reached 2.9M a second. We did not trace why, nor whether the merchant's group was among them. The misses also began two seconds before the disk's first waits.
+2. **The code saves only 8% of the CPU at 108 groups.** The rest of the gain is from having 36. Messages still [follow the pairs of groups](small-sections.md), and the lanes' profile is flat.
+3. **The median is still six hops,** and now 2.4 ms of waiting for far clocks. Overlapping the witnesses with the credits was not tried.
+4. **Nodes fell sick 183 times,** mostly for moments and with no handover, on machines that did lose cores.
+5. **The feed has no figure.** Its consumer treats a refusal as fatal, and ended in second 356.

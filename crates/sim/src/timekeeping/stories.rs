@@ -57,6 +57,13 @@ fn known_bug_a_fast_slew_of_all_sources_keeps_rebooted_masters_waiting() {
     assert_sound([VARIED_FROM + 7_490]);
 }
 
+/// The cause is not known.
+#[test]
+#[should_panic(expected = "said had passed for an answer")]
+fn known_bug_a_reading_is_below_another_nodes_earlier_answer() {
+    assert_sound([VARIED_FROM + 20_096]);
+}
+
 #[test]
 fn seeds_that_once_failed_pass() {
     assert_sound([VARIED_FROM + 7_441]);
