@@ -57,10 +57,10 @@ fn known_bug_a_fast_slew_of_all_sources_keeps_rebooted_masters_waiting() {
     assert_sound([VARIED_FROM + 7_490]);
 }
 
-/// The cause is not known.
+/// A region is added as the sources step by −77 ms. It takes the other's new offset before its own sources have stepped.
 #[test]
 #[should_panic(expected = "said had passed for an answer")]
-fn known_bug_a_reading_is_below_another_nodes_earlier_answer() {
+fn known_bug_a_region_that_is_added_during_a_step_answers_ahead() {
     assert_sound([VARIED_FROM + 20_096]);
 }
 
