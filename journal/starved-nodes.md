@@ -68,3 +68,6 @@ The next two points were not measured again.
 - **With messages at 60 µs, the successor of the fee wallet's group can still collapse.** Two of four patterns missed 2,185 and 4,501 requests, all of them sent within 3 s of the fault. That lane leads two groups, and its turns reach 700 ms.
   A bound on the frames that one turn takes should help both, and was not tried.
 - A processor that is simply slower looks like a hot group, so a lane's only group stays on it.
+
+## On the release build
+The outside check of a starved leader had passed once. At `8df1100e` it failed twice in two runs on an otherwise idle host: 99,065 and 164,212 requests were missed over 5 s after the fault, although the node led nothing by then. The cause is not traced.
