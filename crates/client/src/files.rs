@@ -72,6 +72,20 @@ impl Courier {
         Ok(self.compare(node, ours).await?.format)
     }
 
+    /// Whether the node is of our cluster, and has heard from `founder`.
+    pub async fn has_heard_from(
+        &self,
+        node: NodeId,
+        founder: NodeId,
+        ours: &ClusterFile,
+    ) -> Result<bool, Cause> {
+        let asked = pb::GetClusterFileRequest { founder: Some(founder.into()), ..known(ours) };
+        let said = self.call(node, async |mut admin| admin.get_cluster_file(asked).await).await?;
+        let is_ours =
+            |it: String| ClusterFile::parse(&it, &ours.path).is_ok_and(|it| it.id == ours.id);
+        Ok(said.has_heard_from_founder && said.text.is_none_or(is_ours))
+    }
+
     /// The node's file, however old it is.
     pub async fn fetch_any(&self, node: NodeId) -> Result<Option<String>, Cause> {
         let known = pb::GetClusterFileRequest::default();
@@ -83,8 +97,7 @@ impl Courier {
         node: NodeId,
         ours: &ClusterFile,
     ) -> Result<pb::GetClusterFileReply, Cause> {
-        let known = pb::GetClusterFileRequest { epoch: ours.epoch, digest: ours.history_digest() };
-        self.call(node, async |mut admin| admin.get_cluster_file(known).await).await
+        self.call(node, async |mut admin| admin.get_cluster_file(known(ours)).await).await
     }
 
     /// Returns why the node's history rules the file out, or `None` once the node has saved it.
@@ -148,6 +161,10 @@ impl Courier {
         };
         tokio::time::timeout(self.patience, exchange).await.unwrap_or(Err(Cause::NoAnswer))
     }
+}
+
+fn known(ours: &ClusterFile) -> pb::GetClusterFileRequest {
+    pb::GetClusterFileRequest { epoch: ours.epoch, digest: ours.history_digest(), founder: None }
 }
 
 /// What was left for this token with the node at `address`. The node then has it no more.

@@ -16,6 +16,7 @@ mod copied;
 mod crew;
 mod folder;
 mod forked;
+mod heard_from;
 mod host;
 mod invitations;
 mod keys;
@@ -103,6 +104,8 @@ struct Node {
     /// Why it does not follow the cluster file that is on its host.
     file_trouble: parking_lot::Mutex<Option<String>>,
     commands: commands::Record,
+    /// See [`heard_from`].
+    heard_earlier: std::collections::BTreeSet<NodeId>,
     invitations: invitations::Invitations,
     /// Held from reading the file to following it, so that epochs are followed in order.
     following: parking_lot::Mutex<()>,

@@ -148,6 +148,7 @@ pub fn run(
         newest_file,
         file_trouble: None.into(),
         commands: crate::commands::Record::open(&folder),
+        heard_earlier: crate::heard_from::read(&folder),
         invitations: crate::invitations::Invitations::open(&folder, unused, mark.id()),
         lanes,
         transport,
@@ -182,6 +183,7 @@ pub fn run(
     tokio::spawn(node.clone().keep_expiring_tokens());
     let follower = node.clone();
     std::thread::Builder::new().name("keys".into()).spawn(move || follower.follow_keys())?;
+    tokio::spawn(node.clone().keep_saving_heard_from());
     tokio::spawn(spread::ask_at_random(node.clone()));
     tokio::spawn(spread::ask_the_suspect(node.clone()));
     // A ledger for tests has nobody to hand over to, and its command ends the process.

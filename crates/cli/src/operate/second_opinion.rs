@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, ready};
+use futures_util::{StreamExt, stream};
 use meridian_client::Courier;
 use meridian_cluster::ClusterFile;
 use meridian_fleet::block_on;
@@ -12,6 +13,7 @@ use meridian_time::Reminder;
 use meridian_timekeeper::fence::highest_count;
 
 const PATIENCE: Duration = Duration::from_secs(2);
+const PEERS_AT_ONCE: usize = 256;
 const ADVICE: &str = "Nothing was changed: use the newest cluster file. If no copy of that is left, \
                       see \"Rarer waits\" in the runbook";
 
@@ -31,6 +33,15 @@ pub fn check_never_served(cluster: &ClusterFile, name: &str) -> Result<()> {
     let subject = Reminder::WHOLE_AT.start + u32::from(id);
     if let Some((1.., master)) = highest_count(cluster, node.region, Some(name), subject)? {
         bail!("{name} has run before, as the time master {master} remembers. {advice}");
+    }
+    let courier = &Courier::of_node(cluster, id, PATIENCE)?;
+    let peers = stream::iter(cluster.active_nodes().filter(|it| it.0 != id));
+    let answers = peers.map(async |(peer, it)| {
+        let has_heard = courier.has_heard_from(peer, id, cluster).await;
+        has_heard.unwrap_or(false).then_some(&it.name)
+    });
+    if let Some(peer) = block_on(answers.buffer_unordered(PEERS_AT_ONCE).filter_map(ready).next()) {
+        bail!("{name} has run before, as {peer} remembers. {advice}");
     }
     Ok(())
 }

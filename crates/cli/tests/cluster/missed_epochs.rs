@@ -102,7 +102,7 @@ impl UnaryService<GetClusterFileRequest> for HeldUp {
         std::future::ready(Ok(Response::new(GetClusterFileReply {
             format: meridian_model::FORMAT,
             text,
-            is_behind: false,
+            ..Default::default()
         })))
     }
 }

@@ -29,10 +29,9 @@ fn a_node_that_has_lost_its_disk_is_not_created_again() {
     assert_eq!(hosts.balances(OPERATOR), [90, 110]);
 }
 
-/// Only the masters of a node's own region remember it, and its peers are not asked.
+/// Only the masters of a node's own region remember it.
 #[test]
-#[should_panic(expected = "node1 was created again beside peers that have heard from it")]
-fn known_bug_a_node_of_a_lost_region_is_not_created_again() {
+fn a_node_of_a_lost_region_is_not_created_again() {
     let mut layout = LocalLayout { masters: 3, ..layout(3) };
     (layout.shape.regions, layout.shape.settings.liars) = (3, 1);
     let mut hosts = Hosts::start(&layout);
@@ -46,6 +45,12 @@ fn known_bug_a_node_of_a_lost_region_is_not_created_again() {
     }
     let is_created = hosts.run("node1", "node --name node1 --create").0.status.success();
     assert!(!is_created, "node1 was created again beside peers that have heard from it");
+    for peer in ["node0", "node2"] {
+        hosts.power_off(peer);
+    }
+    hosts.boot("node2");
+    eventually("node2 answers", || hosts.surveyor().survey().nodes[2].is_ok());
+    hosts.run("node1", "node --name node1 --create").fails(1, "as node2 remembers");
 }
 
 /// The old file does not list node3, which may have the only copy of the last transfers.

@@ -37,6 +37,8 @@ struct Known {
     started_at: Instant,
     ours: Roster,
     theirs: BTreeMap<NodeId, FileVersion>,
+    /// All that have been among those since the start.
+    greeted: BTreeSet<NodeId>,
     /// The peers to compare files with.
     suspects: BTreeSet<NodeId>,
     /// The engines know all the revocations up to this epoch, which we may not have saved.
@@ -72,6 +74,7 @@ impl FileVersions {
                 shown: BTreeMap::new(),
                 ours,
                 theirs: BTreeMap::new(),
+                greeted: BTreeSet::new(),
                 suspects: BTreeSet::new(),
             }),
             newest: 0.into(),
@@ -174,7 +177,12 @@ impl FileVersions {
             )));
         }
         known.theirs.insert(peer, theirs);
+        known.greeted.insert(peer);
         Ok(())
+    }
+
+    pub fn all_greeted(&self) -> BTreeSet<NodeId> {
+        self.known.lock().greeted.clone()
     }
 
     /// It may lack our file. Nobody lacks the first.
@@ -188,6 +196,7 @@ impl FileVersions {
         let mut known = self.known.lock();
         known.theirs.insert(peer, theirs);
         known.check(peer, theirs)?;
+        known.greeted.insert(peer);
         self.newest.fetch_max(theirs.epoch, SeqCst);
         // We relay nothing for it while it has more nodes, and any later epoch may revoke a token.
         let ours = known.ours.file_version();

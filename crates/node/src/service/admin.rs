@@ -299,6 +299,8 @@ impl pb::admin_server::Admin for Admin {
             text,
             is_behind: ours.epoch < theirs.epoch,
             format: meridian_model::FORMAT,
+            has_heard_from_founder: (theirs.founder.and_then(|it| it.try_into().ok()))
+                .is_some_and(|it| self.0.heard_from().contains(&it)),
         }))
     }
 
