@@ -38,8 +38,7 @@ impl Client {
         cover: &mut Interval,
         now: Monotonic,
     ) -> Option<AgreedFar> {
-        let telling = self.sources.iter().filter(|it| it.tells_of_far_regions()).count();
-        if !self.options.has_far_regions && telling <= self.options.liars {
+        if !self.has_far_regions() {
             return None;
         }
         let quorum = self.quorums().time;

@@ -110,18 +110,6 @@ impl ClientOptions {
         self.poll * self.window_polls as i64
     }
 
-    /// Two quorums share an honest master only if the same masters count as liars for both. So order rests on a
-    /// sample only for this long after it was asked for. It leaves out the time in which a later reading could
-    /// still be lower. `None` if order rests on the covers, or nobody lies. `models/turns.pml` has the rule.
-    fn shared_life(&self) -> Option<Span> {
-        let is_shared = self.liars > 0 && !self.always_covers();
-        is_shared.then(|| self.poll * LIAR_POLLS - UNSEEN_MAX * 2)
-    }
-
-    fn always_covers(&self) -> bool {
-        self.has_far_regions || self.liars > 0 && self.poll < SHARING_POLL_MIN
-    }
-
     /// Says what is wrong with options on which [`Client::new`] would panic.
     pub fn validate(&self) -> Result<(), String> {
         let (sources, liars) = (self.sources.len(), self.liars);
@@ -348,7 +336,7 @@ impl Client {
     /// The cover, and from when it rests on samples that are too old for order. It goes by young ones if it can.
     fn freshest_cover(&self, interval: Interval, now: Monotonic) -> (Interval, Monotonic) {
         let cover = self.cover(interval, &self.heard_since(NEVER, now));
-        let life = self.options.shared_life().filter(|_| !self.planted.is(Mistake::OldSamples));
+        let life = self.shared_life().filter(|_| !self.planted.is(Mistake::OldSamples));
         let Some(life) = life else { return (cover, Monotonic::MAX) };
         let since = now - life.ppm(500_000);
         let young = Some(self.heard_since(since, now)).filter(|it| it.len() >= self.quorums().time);
@@ -380,7 +368,7 @@ impl Client {
             (interval, expires) = (reading.interval, expires.min(last.expires));
         }
         let fresh = self.options.window() + FRESH;
-        if self.options.has_far_regions && self.needs_covers() && is_narrow(interval) {
+        if self.has_far_regions() && self.needs_covers() && is_narrow(interval) {
             // The masters' covers allow for drift already. To allow for ours too would add 1.4 ms.
             self.recent.add_with(Drift::NONE, interval, now);
         }
@@ -399,10 +387,28 @@ impl Client {
         });
     }
 
+    /// One master's word is enough, since our file may be as old as that of the master on our machine.
+    /// Those that know of no other region outvote it if it lies.
+    fn has_far_regions(&self) -> bool {
+        self.options.has_far_regions || self.sources.iter().any(Source::tells_of_far_regions)
+    }
+
+    /// Two quorums share an honest master only if the same masters count as liars for both. So order rests on a
+    /// sample only for this long after it was asked for. It leaves out the time in which a later reading could
+    /// still be lower. `None` if order rests on the covers, or nobody lies. `models/turns.pml` has the rule.
+    fn shared_life(&self) -> Option<Span> {
+        let is_shared = self.options.liars > 0 && !self.always_covers();
+        is_shared.then(|| self.options.poll * LIAR_POLLS - UNSEEN_MAX * 2)
+    }
+
+    fn always_covers(&self) -> bool {
+        self.has_far_regions() || self.options.liars > 0 && self.options.poll < SHARING_POLL_MIN
+    }
+
     /// Not if every quorum is a strong one.
     fn needs_covers(&self) -> bool {
         let Quorums { time, strong, .. } = self.quorums();
-        (time < strong || self.options.always_covers()) && !self.planted.is(Mistake::NoCover)
+        (time < strong || self.always_covers()) && !self.planted.is(Mistake::NoCover)
     }
 
     fn cover(&self, interval: Interval, heard: &[[Interval; 3]]) -> Interval {
@@ -414,7 +420,7 @@ impl Client {
             return by(time, |[_, across_offsets, _]| across_offsets).unwrap_or(interval);
         }
         let covered = by(time, |[.., cover]| cover).unwrap_or(interval);
-        if self.options.has_far_regions {
+        if self.has_far_regions() {
             return covered;
         }
         // Among three masters a strong quorum shares an honest one with any other quorum, so neither needs a margin.
@@ -426,7 +432,7 @@ impl Client {
             };
             (covered.widened(COVER_SPARED), by(strong, spared))
         };
-        strongly.filter(|_| !self.options.always_covers()).map_or(covered, |it| Interval {
+        strongly.filter(|_| !self.always_covers()).map_or(covered, |it| Interval {
             earliest: it.earliest.max(covered.earliest),
             latest: it.latest.min(covered.latest),
         })

@@ -165,3 +165,22 @@ fn one_nodes_clock_does_not_make_a_master_follow_a_liar() -> Ending {
     assert!((offset + millis(200)).abs() < millis(1), "it has left its time line: {offset}");
     Ok(())
 }
+
+/// Its node and its master know of one region. Another master is dead, and the region's sources have gone ahead unseen.
+#[test]
+fn a_machine_that_is_put_back_to_before_a_second_region_waits_for_that() -> Ending {
+    let mut run = begin_with(3, 2, true, None)?;
+    run.marks.sources_part_unseen = true;
+    let smear = masters::Smear { from: run.now(), length: secs(200), ppm: 100 };
+    run.masters.hosts[..3].iter_mut().for_each(|it| it.source.smears.push(smear));
+    run.run_for(secs(200))?;
+    run.masters.stop(2);
+    let far = run.masters.members.split_off(3);
+    run.masters.start(0);
+    run.masters.members.extend(far);
+    let options = ClientOptions { has_far_regions: false, ..run.clock_options(0) };
+    run.nodes[0].client = Client::new(options, run.counter(0));
+    run.run_for(secs(30))?;
+    assert!(run.read(0).is_some());
+    Ok(())
+}
