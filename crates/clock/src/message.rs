@@ -86,8 +86,6 @@ pub(crate) struct Report {
     pub has_served: bool,
     /// Whether it has served, and its disk is stated to be no old copy.
     pub is_trusted: bool,
-    /// Whether its source has just taken a step, which may be yet to reach the others.
-    pub is_stepping: bool,
     /// No node has made so late a time of its answers.
     pub floor: Timestamp,
     /// See [`Saved`](crate::master::Saved).

@@ -147,7 +147,6 @@ impl Master {
             is_quiet: live.is_none() && now >= self.quiet_from,
             has_served: self.has_served(),
             is_trusted: self.trusts_disks() && self.has_served() && self.host == self.options.host,
-            is_stepping: self.source.is_stepping(now),
             floor: self.floor(),
             restarted: self.durable.1,
             blindness: self.source.blindness(now),

@@ -142,6 +142,8 @@ pub struct Master {
     /// If it has lost its line, it may set its clock from then on.
     quiet_from: Monotonic,
     proposal: Option<Proposal>,
+    /// Those that led up to it. Whatever withdraws it withdraws them too.
+    earlier_proposals: Vec<Proposal>,
     /// Its peers' proposal to restart the time, while it can make none of its own.
     seconded: Option<Estimate>,
     wish: Option<Estimate>,
@@ -209,6 +211,7 @@ impl Master {
             is_unsaved: false,
             quiet_from: if must_wait { now + QUIET } else { now },
             proposal: None,
+            earlier_proposals: Vec::new(),
             seconded: None,
             wish: None,
             floor_wished: None,

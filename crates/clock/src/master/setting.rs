@@ -10,7 +10,7 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use super::line::Line;
 use super::peers::Region;
 use super::source::{Doubts, UNSEEN_MAX};
-use super::{Master, NEAR, QUIET, Stage, is_near};
+use super::{Master, NEAR, QUIET, RegionSet, Stage, is_near};
 use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow, overlap};
 use crate::message::{Report, Witness};
@@ -37,6 +37,10 @@ pub(super) struct Proposal {
 }
 
 impl Proposal {
+    fn stands(&self, now: Monotonic) -> bool {
+        (Span::ZERO..PROPOSAL_KEPT).contains(&(now - self.time.at))
+    }
+
     /// It takes over the doubts of those whom it follows.
     fn after<'a>(self, followed: impl IntoIterator<Item = &'a Report>, near: Span) -> Self {
         Self { doubts: self.doubts.after(self.offset, followed, near), ..self }
@@ -45,11 +49,12 @@ impl Proposal {
 
 impl Master {
     pub(super) fn seek_time(&mut self, regions: &[Region], system: Timestamp, now: Monotonic) {
-        self.proposal.take_if(|it| !(Span::ZERO..PROPOSAL_KEPT).contains(&(now - it.time.at)));
+        self.proposal.take_if(|it| !it.stands(now));
         let restarted = regions.iter().flat_map(|it| &it.reports).map(|it| it.restarted).max();
         if self.line.is_some() && Some(self.served_at()) < restarted {
             (self.line, self.proposal, self.is_unsaved) = (None, None, true);
         }
+        self.return_to_a_taken_proposal(&regions[0], now);
         if let Some(proposal) = self.proposal {
             let time = proposal.time.project(now);
             let near = regions[0].count(|it| it.time.is_some_and(|it| is_near(it, time)));
@@ -65,15 +70,32 @@ impl Master {
             if by > Span::ZERO { Err(Stage::BelowFloor { by }) } else { Ok(it) }
         });
         self.stage = proposal.err().unwrap_or(Stage::NoQuorum);
+        match self.proposal {
+            Some(last) if proposal.is_ok() => self.earlier_proposals.push(last),
+            Some(_) => {}
+            None => self.earlier_proposals.clear(),
+        }
         self.proposal = proposal.ok().or(self.proposal);
         self.second(&regions[0], now);
+    }
+
+    /// Others may have taken a restart on our word just as we changed it. They would keep all waiting until their clocks ran out.
+    fn return_to_a_taken_proposal(&mut self, ours: &Region, now: Monotonic) {
+        let Some(last) = self.proposal.filter(|it| it.is_restart) else { return };
+        self.earlier_proposals.retain(|it| it.is_restart && it.stands(now));
+        let takers = |proposal: &Proposal| {
+            let time = proposal.time.project(now);
+            ours.live().filter(|it| it.time.is_some_and(|it| is_near(it, time))).count()
+        };
+        // Of equals it is the last.
+        self.proposal = self.earlier_proposals.iter().copied().chain([last]).max_by_key(takers);
     }
 
     /// A master whose source is lost or odd still has its disk. So it agrees to a restart that a quorum of its peers
     /// has agreed to, and stands behind their one proposal if that is above its floor. It sets no clock by that.
     fn second(&mut self, ours: &Region, now: Monotonic) {
-        let is_stuck = matches!(self.stage, Stage::NoSource | Stage::SourcesStep | Stage::NoQuorum)
-            && self.proposal.is_none();
+        let is_stuck =
+            matches!(self.stage, Stage::NoSource | Stage::NoQuorum) && self.proposal.is_none();
         self.seconded
             .take_if(|it| !is_stuck || !(Span::ZERO..PROPOSAL_KEPT).contains(&(now - it.at)));
         if !is_stuck || !self.options.has_source || ours.live().next().is_some() {
@@ -154,15 +176,15 @@ impl Master {
                 has_watched && hears_source && is_followed && is_near(it.time.interval, far.0)
             })
         {
-            // Otherwise only the other regions know which steps it has missed.
-            let unheard = far.iter().find(|it| it.reports.len() < it.quorums.time);
-            let unheard = unheard.filter(|_| !has_watched && !self.is_released);
+            // Otherwise a quorum of regions may be going on without us, at a time that we would be far from.
+            let is_heard = |it: &&Region| it.reports.len() >= it.quorums.time;
+            let heard = RegionSet::from_iter(regions.iter().filter(is_heard).map(|it| it.number));
+            let may_go_on =
+                has_watched || self.is_released || heard.is_quorum_of(self.leases.voters);
+            let unheard = far.iter().find(|it| !may_go_on && !is_heard(it));
             return unheard.map_or(Ok(it), |it| Err(Stage::TooFewToRestart { region: it.number }));
         }
-        let is_stepping = |it: &Region| it.count(|it| it.is_stepping) > it.liars;
-        if self.has_served() && (self.source.is_stepping(now) || regions.iter().any(is_stepping)) {
-            Err(Stage::SourcesStep)
-        } else if let Some((time, keepers)) = kept_afar {
+        if let Some((time, keepers)) = kept_afar {
             let offset = agreed_offset(keepers.iter().map(|it| it.status.offset), ours.liars);
             let far = Some(Estimate { at: now, interval: time, drift: Drift::UNDER_MASTERS });
             let mut it = self.follow(time, offset, now);

@@ -43,7 +43,6 @@ pub enum Stage {
     Serving,
     Saving,
     NoSource,
-    SourcesStep,
     NoQuorum,
     Quiet {
         left: Span,
@@ -68,7 +67,6 @@ impl fmt::Display for Stage {
             Self::Retired => f.write_str("is not needed, since its region is retired"),
             Self::Saving => f.write_str("waits for its disk"),
             Self::NoSource => f.write_str("waits for its source"),
-            Self::SourcesStep => f.write_str("waits for a step to reach all sources"),
             Self::NoQuorum => f.write_str("waits for a quorum of masters that agree with it"),
             Self::Quiet { left } => write!(f, "waits {left} more, until its old answers are void"),
             Self::BelowFloor { by } => write!(f, "waits {by} more, to pass a time that was used"),

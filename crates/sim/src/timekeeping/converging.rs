@@ -2,7 +2,8 @@
 
 use meridian_clock::{Fault, Lie};
 
-use super::stories::{Ending, begin_with};
+use super::masters::Smear;
+use super::stories::{Ending, begin_with, layout};
 use super::*;
 
 #[test]
@@ -109,16 +110,94 @@ fn known_bug_two_wide_sources_that_barely_meet_give_no_time() {
     run.recover_within(secs(30)).unwrap();
 }
 
-/// Only the region that is down could say which steps its sources have taken meanwhile.
+/// The last region is down, and the others are a quorum. A step hides in their drift, and that region then returns.
 #[test]
-#[should_panic(expected = "it waits for the region that is down")]
-fn known_bug_a_region_that_was_long_without_its_sources_needs_another() {
-    let mut run = begin_with(3, 2, true, None).unwrap();
-    let returns = run.now() + secs(300);
-    run.masters.hosts[3..6].iter_mut().for_each(|it| it.source.lost_until = returns);
-    (0..3).for_each(|it| run.masters.stop(it));
-    run.run_for(secs(360)).unwrap();
-    assert!(run.read(NODES_PER_REGION).is_some(), "it waits for the region that is down");
+fn regions_that_were_long_without_their_sources_go_on_if_they_are_a_quorum() -> Ending {
+    for (regions, step) in [(2, 0), (2, -50), (3, 0), (3, 50)] {
+        let mut run = begin_with(3, regions, true, None)?;
+        let (last, returns) = (3 * (regions - 1), run.now() + secs(300));
+        run.masters.hosts[..last].iter_mut().for_each(|it| it.source.lost_until = returns);
+        (last..last + 3).for_each(|it| run.masters.stop(it));
+        let raw = run.masters.raw();
+        run.masters.hosts.iter_mut().for_each(|it| it.oscillator.set_drift(raw, 0));
+        run.run_for(secs(100))?;
+        run.step_sources(0..last + 3, millis(step));
+        run.run_for(secs(215))?;
+        assert!(run.read(0).is_some(), "of {regions} regions, one {}", run.stage(0));
+        (last..last + 3).for_each(|it| run.masters.start(it));
+        run.recover_within(secs(15))?;
+        run.run_for(secs(30))?;
+    }
+    Ok(())
+}
+
+/// A master that starts late changes the others' proposals, just as some of them have taken the earlier one.
+#[test]
+fn new_masters_whose_clocks_differ_take_one_time() -> Ending {
+    for (masters, has_sources, seed) in
+        [(4, false, 1_453), (6, false, 1_851), (6, false, 2_621), (4, true, 631), (4, true, 741)]
+    {
+        found_time(masters, has_sources, seed)?;
+    }
+    Ok(())
+}
+
+pub(super) fn found_time(masters: usize, has_sources: bool, seed: u64) -> Ending {
+    let mut dice = Dice::new(seed);
+    let lan_delay = dice.scaled(micros(5), micros(500));
+    let layout = Layout { liars: 1, lan_delay, ..layout(masters, 1, has_sources) };
+    let mut run = Run::new(layout, Dice::new(seed), Options::default());
+    run.is_true = false;
+    let apart = millis(dice.pick(&[5, 100, 600, 1_000]));
+    for host in 0..masters {
+        run.masters.stop(host);
+        let error = dice.scaled(micros(10), secs(1_000));
+        run.masters.hosts[host].system_clock_error = dice.either_way(error);
+        if has_sources {
+            run.step_sources(host..host + 1, dice.either_way(error));
+        }
+        run.queue.push(START + dice.up_to(apart), Event::Trouble(Trouble::Start { host }));
+    }
+    run.run_for(secs(3))?;
+    run.recover_within(millis(100)).map(drop)
+}
+
+/// They seem to step all the time.
+#[test]
+fn sources_that_slew_fast_do_not_keep_rebooted_masters_waiting() -> Ending {
+    for (regions, rebooted) in [(1, 0..3), (2, 0..6), (2, 3..6)] {
+        for ppm in [-500, 500] {
+            let mut run = begin_with(3, regions, true, None)?;
+            let smear = Smear { from: run.now(), length: secs(100), ppm };
+            for host in &mut run.masters.hosts {
+                host.source.reach = (millis(1), millis(1));
+                host.source.smears.push(smear);
+            }
+            run.run_for(secs(10))?;
+            run.reboot(rebooted.clone());
+            run.run_for(secs(15))?;
+            run.recover_within(millis(100))?;
+            run.run_for(secs(100))?;
+        }
+    }
+    Ok(())
+}
+
+/// The masters' covers must not hold what their sources said under the old offset.
+#[test]
+fn a_restart_with_a_new_offset_is_over_within_15_s() -> Ending {
+    for (regions, step_after) in [(1, 0), (1, 9), (3, 0), (3, 9)] {
+        let mut run = begin_with(3, regions, true, None)?;
+        run.reboot(0..3 * regions);
+        run.step_sources(0..3 * regions, secs(-60));
+        run.run_for(secs(step_after))?;
+        run.step_sources(0..3 * regions, secs(-1));
+        run.run_for(secs(15 - step_after))?;
+        assert!(run.offset() > secs(60), "{}", run.offset());
+        assert!(run.longest_wait() < millis(200), "{}", run.longest_wait());
+        run.run_for(secs(20))?;
+    }
+    Ok(())
 }
 
 #[test]

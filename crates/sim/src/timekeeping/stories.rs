@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meridian_clock::master::Stage;
+use meridian_clock::master::{Stage, Status};
 use meridian_clock::planted::Mistake;
 
 use super::*;
@@ -50,13 +50,6 @@ fn seeds_whose_regions_part_unseen_misorder_no_transfer() {
     assert_sound(PARTED_FROM..PARTED_FROM + 100);
 }
 
-/// Sources that slew by 500 ppm seem to step all the time, and masters that have rebooted wait until that ends.
-#[test]
-#[should_panic(expected = "waits for a step to reach all sources")]
-fn known_bug_a_fast_slew_of_all_sources_keeps_rebooted_masters_waiting() {
-    assert_sound([VARIED_FROM + 7_490]);
-}
-
 /// A region is added as the sources step by −77 ms. It takes the other's new offset before its own sources have stepped.
 #[test]
 #[should_panic(expected = "said had passed for an answer")]
@@ -66,7 +59,7 @@ fn known_bug_a_region_that_is_added_during_a_step_answers_ahead() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    assert_sound([VARIED_FROM + 7_441]);
+    assert_sound([VARIED_FROM + 7_441, VARIED_FROM + 7_490]);
     assert_sound([
         5_120, 5_294, 5_335, 13_177, 21_073, 21_699, 23_462, 23_834, 29_467, 37_170, 37_887,
         38_929, 39_084, 40_260,
@@ -119,7 +112,15 @@ pub(super) fn begin_with(
     has_sources: bool,
     mistake: Option<Mistake>,
 ) -> Result<Run, Violation> {
-    let layout = Layout {
+    let layout = Layout { mistake, ..layout(masters, regions, has_sources) };
+    let mut run = Run::new(layout, Dice::new(1), without(mistake));
+    run.run_for(secs(3))?;
+    (run.longest_refusal, run.is_true) = (Span::ZERO, false);
+    Ok(run)
+}
+
+pub(super) fn layout(masters: usize, regions: usize, has_sources: bool) -> Layout {
+    Layout {
         regions,
         masters,
         spares: 0,
@@ -129,12 +130,8 @@ pub(super) fn begin_with(
         source_poll: millis(490),
         lan_delay: micros(50),
         wan_delay: millis(30),
-        mistake,
-    };
-    let mut run = Run::new(layout, Dice::new(1), without(mistake));
-    run.run_for(secs(3))?;
-    (run.longest_refusal, run.is_true) = (Span::ZERO, false);
-    Ok(run)
+        mistake: None,
+    }
 }
 
 impl Run {
@@ -471,7 +468,7 @@ fn a_spell_of_slow_answers_from_the_sources_costs_no_more_than_none() -> Ending 
     Ok(())
 }
 
-/// Region 1 takes its time from region 0, whose sources step a minute later.
+/// Region 1 takes its time from region 0, whose sources step later. A master that has no offset for the step is in doubt.
 #[test]
 fn a_step_just_as_a_region_sets_its_clocks_is_not_lost() -> Ending {
     for at in (10_400..10_900).step_by(10) {
@@ -482,12 +479,19 @@ fn a_step_just_as_a_region_sets_its_clocks_is_not_lost() -> Ending {
         run.reboot(5..10);
         run.run_for(millis(at))?;
         let is_set = |run: &Run, it| matches!(run.stage(it), Stage::Saving | Stage::Serving);
+        let were_set = Vec::from_iter((5..10).filter(|&it| is_set(&run, it)));
         run.step_sources(5..10, millis(-25));
         run.run_for(millis(500))?;
         for host in (5..10).filter(|&it| is_set(&run, it)) {
-            let offset = run.masters.status(host).unwrap().offset;
-            assert!(offset > millis(24), "after {at} ms, master {host} has booked {offset}");
+            let Status { offset, awaits_step, .. } = run.masters.status(host).unwrap();
+            assert!(
+                awaits_step && (offset > millis(24) || !were_set.contains(&host)),
+                "after {at} ms, master {host} has booked {offset}"
+            );
         }
+        run.run_for(secs(15))?;
+        run.step_sources(0..5, millis(-25));
+        run.run_for(secs(10))?;
     }
     Ok(())
 }
