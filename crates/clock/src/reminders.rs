@@ -101,14 +101,20 @@ impl Counts {
 
     /// Those that are retired in the newest epoch that it has heard of, with a bit for each.
     pub(crate) fn retired_regions(&self) -> u64 {
-        let Range { start, end } = Reminder::RETIRED_REGIONS;
-        let ids = u64::from(start) << 32..u64::from(end) << 32;
-        let told = self.recent.range(ids.clone()).chain(self.older.range(ids));
-        let told = told.map(|(&id, &count)| Reminder { id, count, round: 0 });
         let epoch =
             |it: Reminder| self.tell(Reminder { id: it.id_of(Reminder::EPOCH), ..it }).count;
-        let current = told.filter(|&it| it.count >= epoch(it));
-        current.fold(0, |all, it| all | 1 << (it.subject() - start))
+        let current = self.under(Reminder::RETIRED_REGIONS).filter(|&it| it.count >= epoch(it));
+        current.fold(0, |all, it| all | 1 << (it.subject() - Reminder::RETIRED_REGIONS.start))
+    }
+
+    pub(crate) fn has_revoked(&self, key_id: u32) -> bool {
+        key_id != 0 && self.under(Reminder::REVOCATIONS).any(|it| it.count as u32 == key_id)
+    }
+
+    fn under(&self, Range { start, end }: Range<u32>) -> impl Iterator<Item = Reminder> {
+        let ids = u64::from(start) << 32..u64::from(end) << 32;
+        let told = self.recent.range(ids.clone()).chain(self.older.range(ids));
+        told.map(|(&id, &count)| Reminder { id, count, round: 0 })
     }
 
     /// The answer to an asker that is not believed.
@@ -136,7 +142,10 @@ impl Counts {
 
     fn raise(&mut self, id: u64, count: u64) -> u64 {
         if self.recent.len() >= COUNTS_KEPT {
-            self.older = std::mem::take(&mut self.recent);
+            // Nobody tells those again.
+            let kept = self.under(Reminder::REVOCATIONS).map(|it| (it.id, it.count)).collect();
+            self.older = std::mem::replace(&mut self.recent, kept);
+            self.older.retain(|id, _| !self.recent.contains_key(id));
         }
         let highest = self.recent.entry(id).or_insert_with(|| self.older.remove(&id).unwrap_or(0));
         *highest = count.max(*highest);

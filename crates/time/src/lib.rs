@@ -261,12 +261,19 @@ impl Reminder {
     pub const SAVED_TIMES: Range<u32> = 2 << 16..3 << 16;
     /// By region: the last epoch of which it is known that this region's masters are not needed.
     pub const RETIRED_REGIONS: Range<u32> = 3 << 16..(3 << 16) + u64::BITS;
+    /// By node: a [`Self::revocation`]. Only the operator's key can raise it.
+    pub const REVOCATIONS: Range<u32> = 4 << 16..5 << 16;
 
     /// What the command that writes nodes off tells the masters, with its epoch as the count.
     pub const OF_A_WRITE_OFF: [u32; 2] = [Self::EPOCH, Self::WRITE_OFF];
 
     pub fn id(cluster: &str, subject: u32) -> u64 {
         u64::from(subject) << 32 | u64::from(crc32fast::hash(cluster.as_bytes()))
+    }
+
+    /// The count which says that this key id is revoked as of that epoch, or with 0 that none is.
+    pub fn revocation(epoch: u32, key_id: u32) -> u64 {
+        u64::from(epoch) << 32 | u64::from(key_id)
     }
 
     pub fn subject(self) -> u32 {
@@ -281,8 +288,11 @@ impl Reminder {
     /// Its place on a master's disk, if it is to outlast a reboot.
     pub fn place_on_disk(self) -> Option<usize> {
         let (subject, shared) = (self.subject(), Self::OF_THE_CLUSTER);
-        let of_a_node = || shared.len() + (subject - Self::WHOLE_AT.start) as usize;
-        let place = shared.iter().position(|&it| it == subject);
-        place.or_else(|| Self::WHOLE_AT.contains(&subject).then(of_a_node))
+        let among = |all: Range<u32>, first: usize| {
+            all.contains(&subject).then(|| first + (subject - all.start) as usize)
+        };
+        (shared.iter().position(|&it| it == subject))
+            .or_else(|| among(Self::WHOLE_AT, shared.len()))
+            .or_else(|| among(Self::REVOCATIONS, shared.len() + Self::WHOLE_AT.len()))
     }
 }

@@ -9,9 +9,10 @@ use anyhow::{Result, ensure};
 use meridian_api::pb::NodeStatus;
 use meridian_cluster::{Change, ClusterFile, Revocation};
 use meridian_fleet::{Canvass, Goal, Surveyor};
+use meridian_timekeeper::fence;
 use serde_json::json;
 
-use super::token::{Common, publish};
+use super::token::{Common, publish, publish_for};
 use crate::common::table;
 
 #[derive(clap::Args)]
@@ -82,8 +83,7 @@ pub fn run(Args { command, common }: Args) -> Result<()> {
         }
         Command::Revoke { nodes } => {
             let canvass = Canvass::of(&common.load()?.0)?;
-            let change = revocation_of(&nodes);
-            canvass.newest.with(&change)?;
+            canvass.newest.with(&revocation_of(&nodes))?;
             if let Some(node) = canvass.newest.retired_masters().find(|it| nodes.contains(&it.name))
             {
                 anyhow::bail!(
@@ -94,7 +94,7 @@ pub fn run(Args { command, common }: Args) -> Result<()> {
             if let Some(why) = Surveyor::new(&canvass.newest)?.survey().shortfall(Goal::Whole) {
                 anyhow::bail!("a retired node may be needed until the cluster is whole. {why}");
             }
-            let result = json!({ "revoked": nodes, "epoch": publish(canvass, &change)? });
+            let result = json!({ "revoked": nodes, "epoch": revoke(canvass, &nodes)? });
             common.output().print(&result, |_| format!("Revoked {}.", nodes.join(", ")))
         }
     }
@@ -111,8 +111,7 @@ fn sign_afresh(cluster: &ClusterFile) -> Result<()> {
 
 /// For the end of a drain, which has done its work even if this fails.
 pub fn revoke_drained(cluster: &ClusterFile, done: &[String], mut rest: Vec<String>) {
-    let revoke = || publish(Canvass::of(cluster)?, &revocation_of(done));
-    match (!done.is_empty()).then(revoke) {
+    match (!done.is_empty()).then(|| revoke(Canvass::of(cluster)?, done)) {
         Some(Ok(_)) => eprintln!("Revoked the certificate of {}.", done.join(", ")),
         Some(Err(error)) => {
             eprintln!("No certificate was revoked: {error:#}");
@@ -124,6 +123,25 @@ pub fn revoke_drained(cluster: &ClusterFile, done: &[String], mut rest: Vec<Stri
         let names = rest.join(" ");
         eprintln!("Once they are stopped for good, run `meridian cert revoke {names}`.");
     }
+}
+
+/// Returns the new epoch.
+fn revoke(canvass: Canvass, nodes: &[String]) -> Result<u32> {
+    let cluster = publish_for(canvass, |_| Ok(revocation_of(nodes)))?;
+    tell_masters_of_revocations(&cluster);
+    Ok(cluster.epoch)
+}
+
+pub fn tell_masters_of_revocations(cluster: &ClusterFile) {
+    let untold = match fence::tell_of_revocations(cluster) {
+        Ok(names) if names.is_empty() => return,
+        Ok(names) => Vec::from_iter(names).join(", "),
+        Err(error) => format!("{error:#}"),
+    };
+    eprintln!(
+        "Not every separate master knows which nodes are revoked ({untold}). Give those the new cluster file, or \
+         repeat `meridian cert revoke` where `ntp.key` is, once they answer."
+    );
 }
 
 fn revocation_of(nodes: &[String]) -> Change {

@@ -163,7 +163,7 @@ pub fn publish(canvass: Canvass, change: &Change) -> Result<u32> {
     Ok(publish_for(canvass, |_| Ok(change.clone()))?.epoch)
 }
 
-fn publish_for(
+pub fn publish_for(
     canvass: Canvass,
     change_of: impl FnMut(&ClusterFile) -> Result<Change>,
 ) -> Result<ClusterFile> {

@@ -90,6 +90,9 @@ fn carry_out(command: &mut Command, canvass: &Canvass, lost: &[NodeId]) -> Resul
                 // A change is not handed to revoked nodes.
                 Canvass::of(&next)?.spread()?;
                 tell_masters(&next, lost);
+                if !change.survivors.is_empty() {
+                    super::cert::tell_masters_of_revocations(&next);
+                }
                 surveyor = Surveyor::of_operator(&next)?.with_revoked();
             }
             Step::Wait => std::thread::sleep(POLL_PERIOD),

@@ -4,10 +4,11 @@ use std::net::TcpListener;
 
 use meridian_client::{Client, Options};
 use meridian_cluster::write_off::Fence;
-use meridian_cluster::{ClusterFile, LocalLayout, Role};
-use meridian_fleet::{Goal, PATIENCE, block_on};
-use meridian_timekeeper::cluster::ask_protections;
-use meridian_timekeeper::fence::tell_masters;
+use meridian_cluster::{Change, ClusterFile, LocalLayout, Revocation, Role};
+use meridian_fleet::{Canvass, Goal, PATIENCE, block_on};
+use meridian_time::Reminder;
+use meridian_timekeeper::cluster::{ask_masters, ask_protections};
+use meridian_timekeeper::fence::{highest_count, tell_masters, tell_of_revocations};
 
 use crate::access::{curl_at, token};
 use crate::harness::{BINARY, Cluster, eventually};
@@ -271,6 +272,64 @@ fn a_revoked_host_tells_the_masters_of_no_epoch() {
     cluster.fleet.kill("node0").and_then(|()| cluster.fleet.start("node0")).unwrap();
     cluster.pay(1, &[(1, -1), (2, 1)]);
     assert!(is_believed_on_a_write_off(&cluster, "node0", 80));
+}
+
+/// The masters never get the new file. node2 is revoked, and `away` are down meanwhile.
+fn revoked_beside_separate_masters(away: &[&str]) -> Hosts {
+    let mut layout = LocalLayout { masters: 3, ..layout(1) };
+    layout.shape.settings.liars = 1;
+    let mut hosts = Hosts::start(&layout);
+    hosts.replace("node2", "node3");
+    hosts.wait_for(Goal::Settled);
+    away.iter().for_each(|it| hosts.cluster.fleet.kill(it).unwrap());
+    let file = hosts.file(OPERATOR);
+    let revocation = Change { revoke: vec![Revocation::of_node("node2")], ..Change::default() };
+    if away.is_empty() {
+        hosts.run(OPERATOR, "cert revoke node2").succeeds();
+    } else {
+        // The command would wait for them. They can still go down between its two steps.
+        let file = Canvass::of(&file).unwrap().publish(&revocation).unwrap().0;
+        assert_eq!(Vec::from_iter(tell_of_revocations(&file).unwrap()), away);
+    }
+    away.iter().for_each(|it| hosts.cluster.fleet.start(it).unwrap());
+    hosts
+}
+
+fn newest_epoch_at_the_masters(hosts: &Hosts) -> u64 {
+    highest_count(&hosts.file(OPERATOR), 0, None, Reminder::EPOCH).unwrap().unwrap().0
+}
+
+#[test]
+fn a_revoked_host_tells_separate_masters_of_no_epoch_and_revokes_nobody() {
+    let mut hosts = revoked_beside_separate_masters(&[]);
+    is_believed_on_a_write_off(&hosts.cluster, "node2", 90);
+    assert!(newest_epoch_at_the_masters(&hosts) < 90);
+
+    let stolen = hosts.cluster.folder().join("stolen-node2/cluster.toml");
+    let mut forged = ClusterFile { path: stolen, epoch: 90, ..hosts.file(OPERATOR) };
+    forged.nodes[0].retired = Some(90);
+    forged.revocations = vec![Revocation { epoch: 90, ..Revocation::of_node("node0") }];
+    assert_eq!(tell_of_revocations(&forged).unwrap().len(), 3);
+
+    // They write twice a second.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    for master in ["master0", "master1", "master2"] {
+        crate::masters::power_off(&mut hosts.cluster, master);
+        hosts.cluster.fleet.start(master).unwrap();
+    }
+    eventually("they believe an active node", || {
+        is_believed_on_a_write_off(&hosts.cluster, "node0", 80)
+    });
+    assert!(!is_believed_on_a_write_off(&hosts.cluster, "node2", 90), "a reboot forgot it");
+}
+
+#[test]
+#[should_panic(expected = "it has believed the revoked host")]
+fn known_bug_a_separate_master_that_missed_a_revocation_believes_the_host() {
+    let hosts = revoked_beside_separate_masters(&["master0"]);
+    eventually("master0 answers", || ask_masters(&hosts.file(OPERATOR)).unwrap().len() == 3);
+    is_believed_on_a_write_off(&hosts.cluster, "node2", 90);
+    assert!(newest_epoch_at_the_masters(&hosts) < 90, "it has believed the revoked host");
 }
 
 #[test]

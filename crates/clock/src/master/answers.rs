@@ -41,10 +41,12 @@ impl Master {
     ) -> Result<Vec<u8>, Reject> {
         let key = self.options.key.as_ref();
         if let Some(question) = reminders::decode_question(datagram, key) {
-            let answer = match self.revoked_askers.contains(&Key::id_in(datagram)) {
-                true => self.counts.tell(question),
-                false => self.remember(question),
+            let is_believed = match Reminder::REVOCATIONS.contains(&question.subject()) {
+                true => Some(Key::id_in(datagram)) == self.operator_key_id,
+                false => !self.is_revoked(Key::id_in(datagram)),
             };
+            let answer =
+                if is_believed { self.remember(question) } else { self.counts.tell(question) };
             return Ok(reminders::encode_answer(answer, self.options.key.as_ref()).to_vec());
         }
         let left = (now - self.faults.slow).max(received);
@@ -73,6 +75,11 @@ impl Master {
             self.hear_node(machine, reading, Key::id_in(datagram), received);
         }
         Ok(answer)
+    }
+
+    /// By its cluster file, or by the operator's word.
+    pub(super) fn is_revoked(&self, key_id: u32) -> bool {
+        self.revoked_askers.contains(&key_id) || self.counts.has_revoked(key_id)
     }
 
     fn remember(&mut self, question: Reminder) -> Reminder {

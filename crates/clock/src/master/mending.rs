@@ -26,7 +26,7 @@ impl Master {
     pub(super) fn hear_node(&mut self, machine: u32, reading: Interval, key: u32, at: Monotonic) {
         let clock = self.line.and_then(|it| it.read(at));
         let is_ahead = clock.is_some_and(|it| reading.earliest > it.latest + NEAR);
-        if !is_ahead || !is_narrow(reading) || self.revoked_askers.contains(&key) {
+        if !is_ahead || !is_narrow(reading) || self.is_revoked(key) {
             return;
         }
         self.nodes_ahead.retain(|_, it| is_recent(it.at, at));

@@ -163,6 +163,8 @@ pub struct Master {
     faults: Faults,
     counts: Counts,
     revoked_askers: Vec<u32>,
+    /// Whoever asks with this key may revoke others.
+    pub operator_key_id: Option<u32>,
     unsaved_count: Option<reminders::Record>,
     /// The last records of the counts that go to the disk, by place.
     on_disk: std::collections::BTreeMap<usize, reminders::RecordBytes>,
@@ -226,6 +228,7 @@ impl Master {
             faults: Faults::default(),
             counts: Counts::default(),
             revoked_askers: Vec::new(),
+            operator_key_id: None,
             unsaved_count: None,
             on_disk: Default::default(),
             due_on_disk: None,

@@ -35,7 +35,7 @@ pub use api_verifier::ApiVerifier;
 pub use authority::Trust;
 pub use join_token::JoinToken;
 pub use signing::{Signatory, Signature, Signer, Verifier};
-pub use time_keys::{NtpKey, TimeKeys, key_id};
+pub use time_keys::{NtpKey, TimeKeys, key_id, operator_key_id};
 pub use tls::{API_SERVER_NAME, NodeKeys, PeerTls};
 pub(crate) use tokens::NAME_BYTES_MAX;
 pub use tokens::{Grant, Revocation, TokenHash, Wallets, epoch_of, hash_of, new_token};

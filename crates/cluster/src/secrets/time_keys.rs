@@ -66,6 +66,11 @@ pub fn key_id(asker: &str, server: &str) -> u32 {
     u32::from_be_bytes(*hash.as_ref().first_chunk().expect("a hash is longer")).max(1)
 }
 
+/// Only `ntp.key` gives the key with this id.
+pub fn operator_key_id(server: &str) -> u32 {
+    key_id(OPERATOR, server)
+}
+
 /// What one process holds.
 #[derive(Clone, Debug)]
 pub struct TimeKeys {

@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use meridian_clock::master::{self as logic, Master, Saved, Status};
 use meridian_clock::ntp::Dropped;
 use meridian_clock::{Estimate, Fault, Oscillator};
+use meridian_cluster::operator_key_id;
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use crate::clock::break_oscillator;
@@ -131,6 +132,7 @@ impl MasterServer {
         let (file, saved) = CeilingFile::load(&files.ceiling);
         let mut logic = Master::new(options.for_logic(boot)?, saved, raw_counter());
         logic.revoke_askers(&options.revoked_askers);
+        logic.operator_key_id = Some(operator_key_id(&options.masters[options.me].1.name));
         let memory = Memory::recall(&mut logic, files);
         let (upstream, addresses) = (options.upstream.clone(), vec![None; options.masters.len()]);
         let running = Running {
