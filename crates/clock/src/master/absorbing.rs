@@ -34,7 +34,7 @@ impl Master {
     }
 
     /// The operator's word that the sources of all regions have taken the steps which this master has seen,
-    /// and that the masters which it does not hear are down.
+    /// and that the masters which it does not hear are down. Those without a source count as down too.
     pub fn settle(&mut self) {
         (self.source.steps.awaited, self.is_unsaved) = (Span::ZERO, true);
         self.take_the_silent_as_down();
@@ -75,7 +75,7 @@ impl Master {
             if self.is_calm(ours, far) {
                 self.source.see_again(alike().map(|it| it.status.offset), now);
             }
-            if ours.is_all_heard() && ours.live().all(is_alike) {
+            if ours.is_all_heard && ours.live().all(is_alike) {
                 self.source.compare(alike(), ALIKE);
             }
         }

@@ -6,7 +6,7 @@ use super::far::Heard;
 use super::source::UNSEEN_MAX;
 use super::{Master, NEAR, Peer, ask_status, is_near, retired};
 use crate::agreement::{agreed_by, agreed_offset};
-use crate::estimate::gap;
+use crate::estimate::{gap, is_narrow};
 use crate::message::{Answer, Report};
 use crate::ntp::Reject;
 use crate::requests::{Requests, Trip};
@@ -36,7 +36,7 @@ pub(super) struct Link {
     asked_since_near: u32,
     /// Whether it has then at once been far from that.
     has_leapt: bool,
-    /// Whether it has been silent since before an operator settled us, and our source has not stepped since.
+    /// Whether it has been silent or without its source since before an operator settled us, and ours has not stepped since.
     pub is_stated_down: bool,
 }
 
@@ -71,6 +71,12 @@ impl Link {
         self.report(now, FRESH_FROM_AFAR).is_some()
     }
 
+    /// Whether an offset may shrink without it.
+    fn is_left_out(&self, now: Monotonic) -> bool {
+        let tells_time = |it: Report| it.is_live && it.time.is_some_and(is_narrow);
+        self.is_stated_down && !self.report(now, FRESH).is_some_and(tells_time)
+    }
+
     pub fn forget_leap(&mut self) {
         (self.has_leapt, self.asked_since_near) = (false, u32::MAX);
     }
@@ -88,8 +94,10 @@ impl Link {
 pub(super) struct Region {
     pub number: u16,
     pub size: usize,
-    /// How many of the silent ones are down, by an operator's word.
+    /// How many of those that tell no time are down, by an operator's word.
     pub stated_down: usize,
+    /// Whether no master can be serving unheard.
+    pub is_all_heard: bool,
     pub liars: usize,
     pub quorums: Quorums,
     /// Of those that have lately answered. In the master's own region its own is the last.
@@ -171,11 +179,6 @@ impl Region {
             || self.count(|it| counts(it) && it.is_trusted) >= self.quorums.time
             || self.count(counts) == self.size
     }
-
-    /// Whether no master can be serving unheard.
-    pub fn is_all_heard(&self) -> bool {
-        self.reports.len() + self.stated_down == self.size
-    }
 }
 
 impl Master {
@@ -190,7 +193,9 @@ impl Master {
 
     pub(super) fn take_the_silent_as_down(&mut self) {
         for (place, link) in self.links.iter_mut().enumerate() {
-            link.is_stated_down = place != self.options.me && !link.answers(self.ticked);
+            let report = link.report(self.ticked, FRESH_FROM_AFAR);
+            link.is_stated_down =
+                place != self.options.me && report.is_none_or(|it| !it.status.has_source);
         }
     }
 
@@ -208,9 +213,11 @@ impl Master {
             let mut reports: Vec<_> = links().filter_map(|it| it.report(now, fresh)).collect();
             reports.extend(is_ours.then(|| self.report(now)));
             let (size, liars) = (links().count(), self.options.liars);
-            let stated_down = links().filter(|it| it.is_stated_down).count();
+            let stated_down = links().filter(|it| it.is_left_out(now)).count();
+            let silent = links().filter(|it| it.is_stated_down && it.report(now, fresh).is_none());
+            let is_all_heard = reports.len() + silent.count() == size;
             let quorums = self.planted.quorums(size, liars);
-            Region { number, size, stated_down, liars, quorums, reports }
+            Region { number, size, stated_down, is_all_heard, liars, quorums, reports }
         };
         numbers.into_iter().map(region).collect()
     }
@@ -225,7 +232,7 @@ impl Master {
             signed::decode(ANSWER, datagram, link.peer.key.as_ref())?;
         let trip = Trip { sent: link.requests.close(nonce)?, received, held };
         let report = report.ok_or(Reject::Malformed)?;
-        link.is_stated_down = false;
+        link.is_stated_down &= !report.status.has_source;
         let carry = |it| trip.carry(it, Drift::UNDER_MASTERS).map(|it| it.interval);
         for said in [report.time, report.wish, report.witness.map(|it| it.time)] {
             said.map(carry).transpose()?;

@@ -195,7 +195,7 @@ impl Master {
                     (time.latest - ours.earliest).max(ours.latest - time.earliest);
             }
             Ok(Proposal { far, ..it.after(keepers, UNSEEN_MAX) })
-        } else if is_patient && !ours.is_all_heard() || far.iter().any(|it| it.time().is_some()) {
+        } else if is_patient && !ours.is_all_heard || far.iter().any(|it| it.time().is_some()) {
             Err(Stage::NoQuorum)
         } else {
             match self.agree_to_restart(ours, far) {

@@ -85,17 +85,36 @@ fn a_liar_does_not_block_two_rebooted_masters_while_the_far_region_is_down() -> 
     Ok(())
 }
 
+/// The last master of the first region loses its source just after a step, and gets it back in the end.
+fn lose_a_source_after_a_step(regions: usize, settles: bool) -> Ending {
+    let mut run = begin_with(3, regions, true, None)?;
+    run.step_sources(0..3 * regions, millis(10));
+    run.run_for(secs(3))?;
+    run.masters.inject(2, Fault::LoseReference(millis(30)));
+    run.run_for(secs(20))?;
+    if settles {
+        run.settle();
+    }
+    run.run_for(secs(150))?;
+    assert!(run.offset().abs() < millis(1), "the offset stays at {}", run.offset());
+    run.masters.inject(2, Fault::Heal);
+    run.run_for(secs(5))?;
+    run.masters.stop(0);
+    run.run_for(secs(20))?;
+    run.assert_never_refused();
+    Ok(())
+}
+
+#[test]
+fn settling_gives_an_offset_back_beside_a_master_without_its_source() -> Ending {
+    [1, 2].into_iter().try_for_each(|regions| lose_a_source_after_a_step(regions, true))
+}
+
+/// It may come back on its old offset, and serve that together with a liar.
 #[test]
 #[should_panic(expected = "the offset stays")]
 fn known_bug_a_master_without_its_source_keeps_the_offset_of_two_others() {
-    let mut run = begin_with(3, 1, true, None).unwrap();
-    run.step_sources(0..3, millis(10));
-    run.run_for(secs(3)).unwrap();
-    run.masters.inject(2, Fault::LoseReference(millis(30)));
-    run.run_for(secs(20)).unwrap();
-    run.settle();
-    run.run_for(secs(150)).unwrap();
-    assert!(run.offset().abs() < millis(1), "the offset stays at {}", run.offset());
+    lose_a_source_after_a_step(1, false).unwrap();
 }
 
 /// Both sources hold true time, at opposite ends. Either master may be the liar, so a node must allow for all of both.
