@@ -75,7 +75,9 @@ impl Master {
             if self.is_calm(ours, far) {
                 self.source.see_again(alike().map(|it| it.status.offset), now);
             }
-            if ours.is_all_heard && ours.live().all(is_alike) {
+            // Any other master can serve only together with an honest one of those.
+            let are_in_every_quorum = alike().count() >= ours.quorums.absorb;
+            if are_in_every_quorum || ours.is_all_heard && ours.live().all(is_alike) {
                 self.source.compare(alike(), ALIKE);
             }
         }

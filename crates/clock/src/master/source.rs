@@ -146,7 +146,7 @@ impl Source {
         (self.offset - self.others.0, self.others.1 - self.offset)
     }
 
-    /// Every master has been heard, and these keep our time. Of two offsets, the one that is further from zero allows
+    /// These keep our time, and no quorum can do without them. Of two offsets, the one that is further from zero allows
     /// for the other. Until that master says that it does, within `slack`, we go on allowing for it.
     pub fn compare<'a>(&mut self, reports: impl Iterator<Item = &'a Report>, slack: Span) {
         let (least, most) = (self.offset.min(Span::ZERO), self.offset.max(Span::ZERO));

@@ -181,6 +181,35 @@ pub(super) fn found_time(masters: usize, has_sources: bool, seed: u64) -> Ending
     run.recover_within(millis(100)).map(drop)
 }
 
+/// Region 0 knows the other's time only within the round trip, and the other's offset does not explain it.
+fn reboot_during_a_step_beside_a_dead_master(masters: usize) -> Ending {
+    let mut run = begin_with(masters, 2, true, None)?;
+    run.masters.layout.wan_delay = millis(120);
+    run.run_for(secs(20))?;
+    run.step_sources(masters..2 * masters, secs(1));
+    run.run_for(secs(5))?;
+    run.masters.stop(0);
+    run.reboot(1..masters);
+    run.run_for(secs(15))?;
+    run.step_sources(0..masters, secs(1));
+    run.recover_within(secs(15))?;
+    run.run_for(secs(30))?;
+    assert!(run.widest_cover() < millis(20), "the covers stay {} wide", run.widest_cover());
+    Ok(())
+}
+
+#[test]
+fn a_region_that_reboots_during_a_step_does_not_allow_for_one_dead_master_of_four() -> Ending {
+    reboot_during_a_step_beside_a_dead_master(4)
+}
+
+/// That master may have taken the far time too, a round trip away, and serve it together with a liar.
+#[test]
+#[should_panic(expected = "time has not come back")]
+fn known_bug_a_region_that_reboots_during_a_step_allows_for_one_dead_master_of_three() {
+    reboot_during_a_step_beside_a_dead_master(3).unwrap();
+}
+
 /// They seem to step all the time.
 #[test]
 fn sources_that_slew_fast_do_not_keep_rebooted_masters_waiting() -> Ending {
