@@ -119,6 +119,13 @@ fn seeds_with_steps_that_could_have_hidden_need_no_operator() {
 }
 
 #[test]
+fn seeds_whose_regions_part_unseen_keep_every_promise() {
+    let summary = Campaign::new(4_000_000_000..4_000_000_040, Options::default()).run();
+    assert_eq!(summary.violations, 0, "{summary}");
+    assert_eq!(summary.paths["fault: the regions' sources part unseen"].seeds, 40);
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread_and_when_traced() {
     for seed in 0..20 {
         let first = run_seed(seed, Options::default());

@@ -71,15 +71,36 @@ fn check_order(world: &World, first_sent: &FirstSent) -> Judgement {
     });
     let mut fresh: Vec<_> = fresh.collect();
     fresh.sort_by_key(|it| it.1);
+    if !world.has_smeared_sources() {
+        return check_none_below(&fresh, &fresh);
+    }
+    // The known issue of sources that part unseen: a leased read or `Now` then binds only its own region.
+    let is_local = |it: &Fresh| {
+        matches!(it.3.request, Request::Now | Request::Balances { at: ReadAt::Leased, .. })
+    };
+    check_none_below(&Vec::from_iter(fresh.iter().copied().filter(|it| !is_local(it))), &fresh)?;
+    (0..world.shape.regions).try_for_each(|region| {
+        let is_there =
+            |it: &Fresh| world.topology.nodes[usize::from(it.3.to.node)].region == region;
+        let there = Vec::from_iter(fresh.iter().copied().filter(is_there));
+        check_none_below(&there, &there)
+    })
+}
+
+/// When it was first sent, when it ended, and its timestamp.
+type Fresh<'a> = (Timestamp, Timestamp, Timestamp, &'a Call);
+
+/// `earlier` is in the order of the ends.
+fn check_none_below(earlier: &[Fresh], later: &[Fresh]) -> Judgement {
     // For each reply, the highest timestamp of all replies up to it.
-    let mut highest = Vec::from_iter(fresh.iter().map(|it| (it.2, it.3)));
+    let mut highest = Vec::from_iter(earlier.iter().map(|it| (it.2, it.3)));
     for place in 1..highest.len() {
         if highest[place - 1].0 > highest[place].0 {
             highest[place] = highest[place - 1];
         }
     }
-    for &(start, _, timestamp, call) in &fresh {
-        if let Some(&(said, earlier)) = highest[..fresh.partition_point(|it| it.1 < start)].last()
+    for &(start, _, timestamp, call) in later {
+        if let Some(&(said, earlier)) = highest[..earlier.partition_point(|it| it.1 < start)].last()
             && said > timestamp
         {
             let what = format!("{call:?} is {} below the earlier {earlier:?}", said - timestamp);

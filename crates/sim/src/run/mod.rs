@@ -29,6 +29,7 @@ use meridian_model::{NodeId, Request};
 use meridian_time::{Span, Timestamp};
 
 use crate::dice::{Dice, micros, millis, secs};
+use crate::timekeeping::PARTED_FROM;
 use crate::world::Rehearsal;
 use crate::{
     Check, Fault, Options, Safeguard, Shape, Sickness, Violation, World, oracle, run_timekeeping,
@@ -180,7 +181,9 @@ pub struct Run {
     slowing: Option<Dice>,
     /// In every eighth, all time sources step once the storm is over.
     stepping: Option<Dice>,
-    /// In as many others, one fault then stays.
+    /// From `PARTED_FROM` on there are several regions, whose sources drift apart before and during the storm.
+    parting: Option<Dice>,
+    /// In as many others as step, one fault then stays.
     lasting: Option<Dice>,
     failing_archive: Option<Dice>,
     recounting: Option<Dice>,
@@ -190,11 +193,16 @@ impl Run {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut dice = Dice::new(seed);
         let slowing = (seed % 3 == 1).then(|| Dice::new(!seed));
-        let stepping = (seed % 8 == 4).then(|| Dice::new(seed.rotate_left(32)));
-        let mut shape = Shape::draw(&mut dice).quick_to_heal(&mut Dice::new(seed.rotate_left(8)));
+        let stepping =
+            (seed % 8 == 4 && seed < PARTED_FROM).then(|| Dice::new(seed.rotate_left(32)));
+        let parting = (seed >= PARTED_FROM).then(|| Dice::new(seed.rotate_left(56)));
+        let mut shapes = std::iter::repeat_with(|| Shape::draw(&mut dice));
+        let shape = shapes.find(|it| parting.is_none() || it.regions > 1).expect("they never end");
+        let mut shape = shape.quick_to_heal(&mut Dice::new(seed.rotate_left(8)));
         let mut whole = (seed % HARDWARE_EVERY == 2).then(|| Dice::new(seed.rotate_left(16)));
         whole.iter_mut().for_each(|dice| shape = shape.with_hardware(dice));
         let mut run = Self { slowing, stepping, ..Self::with(shape, dice, Nemesis::new, options) };
+        run.parting = parting;
         run.lasting = (seed % 8 == 2).then(|| Dice::new(seed.rotate_left(40)));
         run.clients.consumer = consumer(seed);
         run.clients.dispatchers = whole.map(|dice| Dispatchers::new(dice, &mut run.world));
@@ -274,6 +282,7 @@ impl Run {
             nemesis: nemesis(Dice::new(dice.seed())),
             slowing: None,
             stepping: None,
+            parting: None,
             lasting: None,
             failing_archive: None,
             recounting: None,
@@ -285,6 +294,9 @@ impl Run {
     pub fn play(&mut self) -> Result<(), Violation> {
         self.insist_on(self.workload.opening());
         self.calm(self.world.now(), false)?;
+        if let Some(dice) = self.parting.take() {
+            self.part_sources(dice)?;
+        }
         let quiet_from = self.storm()?;
         self.world.narrate(format_args!("the storm is over"));
         self.world.disarm();

@@ -70,6 +70,30 @@ impl Run {
         self.world.judge_timing()
     }
 
+    /// One region's sources smear, and perhaps another's the other way. That goes on once they are some milliseconds apart.
+    pub(super) fn part_sources(&mut self, mut dice: Dice) -> Result<(), Violation> {
+        self.world.count("fault: the regions' sources part unseen");
+        let (ppm, before) = (dice.pick(&[100, 200, 500]), dice.scaled(secs(20), secs(100)));
+        let regions = Vec::from_iter(0..usize::from(self.world.shape.regions));
+        let (count, sign) = (dice.pick(&[1, 2]), dice.pick(&[-1, 1]));
+        for (region, ppm) in dice.some(&regions, count).into_iter().zip([ppm * sign, -ppm * sign]) {
+            self.world.inject(Fault::Smear { region, ppm, length: before + dice.up_to(secs(60)) });
+        }
+        self.clients.run_for(&mut self.world, before)?;
+        // Only a request that begins within that difference of another's reply can show it.
+        let nodes = Vec::from_iter(self.world.node_ids());
+        for _ in 0..6 {
+            let now = self.world.now();
+            let length = self.burst(now, None) + millis(300);
+            for _ in 0..60 {
+                let at = now + dice.up_to(length);
+                self.clients.submit(at, Request::Now, Some(dice.pick(&nodes)), false);
+            }
+            self.clients.run_for(&mut self.world, length)?;
+        }
+        Ok(())
+    }
+
     /// A few steps, which masters may not see, reach each region after a delay of its own.
     fn step_regions_apart(&mut self, dice: &mut Dice) -> Result<(), Violation> {
         self.world.count("fault: the regions' sources step apart");

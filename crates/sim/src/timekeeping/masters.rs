@@ -339,7 +339,7 @@ impl Masters {
         let status = logic.status(counter);
         if matches!(status.stage, Stage::Serving | Stage::Saving) {
             let heard = source.error(source.next_poll - self.layout.source_poll);
-            self.has_stepped |= !source.steps.is_empty();
+            self.has_stepped |= !source.steps.is_empty() || !source.smears.is_empty();
             let is_news = self.has_stepped || self.floor != Timestamp::ZERO;
             self.distances.extend(is_news.then_some((now, heard + status.offset)));
         }

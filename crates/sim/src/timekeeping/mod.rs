@@ -46,7 +46,7 @@ const TRUSTED_FROM: u64 = 2_000_000_000;
 /// From this one on, masters come in any number and share machines with nodes, regions come and go, and sources smear.
 const VARIED_FROM: u64 = 3_000_000_000;
 /// From this one on, the regions' sources also part unseen.
-const PARTED_FROM: u64 = 4_000_000_000;
+pub const PARTED_FROM: u64 = 4_000_000_000;
 const POLL: Span = millis(100);
 const NODES_PER_REGION: usize = 3;
 /// By then a clock whose counter broke has no request or sample left from before.

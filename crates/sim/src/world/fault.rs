@@ -298,6 +298,12 @@ pub enum Fault {
         masters: Vec<usize>,
         offset: Span,
     },
+    /// The sources of that region run fast or slow, which its masters may not see.
+    Smear {
+        region: usize,
+        ppm: i64,
+        length: Span,
+    },
     AddNode {
         region: u16,
     },
@@ -528,6 +534,7 @@ impl World {
             Fault::StepMasters { region, masters, offset } => {
                 self.step_masters(masters.into_iter().map(|it| (region, it)), offset, Span::ZERO);
             }
+            Fault::Smear { region, ppm, length } => self.smear_sources(region, ppm, length),
             Fault::AddNode { region } => self.add_node(region),
             Fault::Retire { node } => {
                 self.file.nodes[usize::from(node)].retired = Some(self.file.epoch + 1);

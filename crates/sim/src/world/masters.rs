@@ -7,7 +7,7 @@ use meridian_time::{Reminder, Span, Timestamp};
 
 use super::{Event, World};
 use crate::dice::{Dice, millis};
-use crate::timekeeping::masters::{Host, Layout, Masters};
+use crate::timekeeping::masters::{Host, Layout, Masters, Smear};
 use crate::{Options, Shape};
 
 pub(super) fn of_shape(shape: &Shape, options: Options, dice: &mut Dice) -> Masters {
@@ -57,6 +57,16 @@ impl World {
         (host.paused_until, host.heals_at) =
             (if fault.is_none() { ends } else { Timestamp::ZERO }, Some(ends));
         self.masters.inject(self.masters.host(region, place), fault.unwrap_or(Fault::Heal));
+    }
+
+    pub(super) fn smear_sources(&mut self, region: usize, ppm: i64, length: Span) {
+        let smear = Smear { from: self.now, length, ppm };
+        (0..self.shape.masters())
+            .for_each(|it| self.master_host(region, it).source.smears.push(smear));
+    }
+
+    pub(crate) fn has_smeared_sources(&self) -> bool {
+        self.masters.hosts.iter().any(|it| !it.source.smears.is_empty())
     }
 
     /// Its process and its counter both stand still.

@@ -105,6 +105,16 @@ impl Story {
     }
 }
 
+/// The census does without under a third of the machines: see `journal/stops-of-the-time.md`.
+#[test]
+#[should_panic(expected = "the four wait")]
+fn known_bug_a_power_cut_that_kills_two_of_six_machines_stops_the_rest() {
+    let mut story = begin(six(6)).unwrap();
+    story.pay_without(&[]).unwrap();
+    story.lose_power(&[0, 1], (2, Loss::Unsynced)).unwrap();
+    assert!(story.spends_what_was_paid(3).unwrap(), "the four wait");
+}
+
 /// The transfer is on a bare quorum. One of those dies and another forgets it, so as few as can be still have it.
 #[test]
 fn a_power_cut_that_one_machine_does_not_survive_ends_by_itself_beside_an_old_disk() -> Ending {
