@@ -81,5 +81,5 @@ That would trade a stop for a wrong order, so we left the stop. Two runs show it
 
 A sees the same in both. If it follows B, then in the second run A and B are 200 ms above B and C. The node on B's machine may be the one wrong clock, so it takes a node on a fourth machine to tell the two apart.
 
-A master that reboots beside a dead one waits 14 s for a like reason. Its source and its one peer agree both when all is well, and when the source has stepped back and that peer lies along. Only a time above all that nodes can have made of its old answers is safe in both.
+A master that reboots beside a dead one waits 14 s [for a like reason](stops-of-the-time.md#a-master-reboots-beside-a-dead-one).
 Its machine's uptime could count toward that silence, which would save a real reboot up to 10 s. That is not built: it needs proof that the counter began at this boot, which a restored or cloned machine does not give.

@@ -58,7 +58,5 @@ This page has the rest. Most of it comes from reading the code or from one run, 
 
 ## Since the masters slew
 
-- **Four new masters without sources** once took two different times at their first start, in seed 66860 of the masters' world. Neither pair is a quorum, so it is only a wait, probably of 14 s.
-- **A restart of the time that changes the offset** waited about 7 s longer than documented. The cause is not known. One cause of such a wait, [an empty disk that went ahead alone](trusted-masters.md), is mended.
 - **`move-masters --without-majority`** once said that a master had nowhere to go, beside three paused nodes.
 - **With even voters across regions,** the simulated p99 of reads at 10,000 a second rose from 95 to 122 ms. The cause is not known.

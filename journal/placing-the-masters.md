@@ -50,7 +50,16 @@ With four or five machines and `liars = 1`, no set does without two. `healed` th
 |---|---|
 | A node makes the epoch. | Only an operator's token can change the cluster file, and `changes` names it. Voters would have to take a change from a node's key. |
 | Five masters, of which three serve with covers. | Two such quorums may share only the liar, so order would rest on the sources. Sets that share an honest master and do without two need six. With four machines, that holds for any stand-in. |
-| A spare takes the dead master's seat, once the other three have pledged on disk to count it instead. | It looks sound if each answer says whom its master counts, and a quorum takes only answers that agree. The way back, old disks and epochs that cross it need a model first. This is the one to try. |
+| A spare takes the dead master's seat, once the other three have pledged on disk to count it instead. | Sound for five machines, by `models/left_out.pml`, but not built. See below. |
+
+In the model all five run masters, and leave one out. It takes two rounds, pledge and commit, since a liar can give one round to two sides. A pledge can be taken back only with a full quorum, and an epoch's new list may count no master that has pledged.
+With those rules any two quorums share an honest master. Each is needed, and the model shows two limits:
+
+- **Four machines cannot have it.** Two of three and three of four may share only the liar. So the known issue would stay for them.
+- **One old disk beside a liar breaks it,** since it brings a commitment back. Today an old disk cannot part the quorums that tell the time.
+
+So it would buy five machines a second loss without `move-masters`, for a new way to a wrong order, and for a second kind of quorum in every node's clock and every far region. Order comes first, so we left it.
+The epoch that a node makes has neither limit, and is the one to try next. Voters would take from a node only the step that they work out themselves. But `changes` could name no token for it, and an epoch that only lost nodes know of holds up a restart.
 
 ## What it cost
 

@@ -80,5 +80,6 @@ Steps 1 and 2 can land alone, but slow local reads across regions until step 3. 
    *Delete* the simulated operator, and the known issues of smears, unseen steps and covers that stay wide.
 5. **Converging.** Replace `follow_witness`'s expectations and `has_parted` by the rule above, and take doubts by `Region::borne_out`. A first try at that [misordered a region](bugs/doubts-spread-by-reboots.md), where doubts still decide order.
    The rule for witnesses is not built. The new seeds found no masters that fail to converge, and the modelled rule would lose the case in which one master of three follows another beside a dead one.
+   The two failures to converge that were found later had other causes: [a wait for steps](bugs/slew-kept-masters-waiting.md), and [a changed proposal](bugs/split-founding.md). That rule would have mended neither.
 
 Within a region, [the rule for giving offsets back](bugs/offset-given-back-alone.md) already goes by measurement, and stays. So does the cover of 2f+1 masters, which [nothing but a source or more masters can replace](bugs/liar-among-sourceless-masters.md).

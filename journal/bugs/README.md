@@ -182,6 +182,7 @@ For the rules as they stand, see Joining.
 - [added-regions-founded-a-time](added-regions-founded-a-time.md): two added regions began a time of their own.
 - [offset-given-back-alone](offset-given-back-alone.md): a master gave a step back that its peers had not had.
 - [liar-among-sourceless-masters](liar-among-sourceless-masters.md): a two-faced liar parted three masters that had no sources.
+- [machine-put-back-before-a-region](machine-put-back-before-a-region.md): a machine that was put back to before a second region did not wait for that.
 - [masters-that-all-went-back](masters-that-all-went-back.md): two sleepers believed masters that had all gone back.
 - [regions-parted-unseen](regions-parted-unseen.md): regions whose sources parted unseen misordered transfers.
 
@@ -207,6 +208,10 @@ For the rules as they stand, see Joining.
 - [even-masters-drifted-apart](even-masters-drifted-apart.md): an even number of masters without sources drifted apart.
 - [stepping-source-blocked-a-restart](stepping-source-blocked-a-restart.md): one source that kept stepping blocked the restart of the time.
 - [two-witnesses-split-four-masters](two-witnesses-split-four-masters.md): two witnesses split four masters for good.
+- [split-founding](split-founding.md): new masters took two times.
+- [slew-kept-masters-waiting](slew-kept-masters-waiting.md): rebooted masters waited for as long as their sources slewed.
+- [region-long-without-sources](region-long-without-sources.md): regions that were long without sources waited for one that was down.
+- [round-trip-of-cover](round-trip-of-cover.md) †: a region that rebooted during a step kept a round trip of cover.
 - [settle-beside-a-dead-master](settle-beside-a-dead-master.md): `--settle` did nothing beside a dead master.
 - [masters-not-counted](masters-not-counted.md): payments stopped after faults that the cluster was said to survive.
 - [new-master-raised-the-quorum](new-master-raised-the-quorum.md): a master that could not serve yet raised the quorum.

@@ -10,7 +10,7 @@
 
 | command | refused if |
 |---|---|
-| `node --create`, `join --create`, `restore --name` | a master has heard from that node, or the file has a write-off |
+| `node --create`, `join --create`, `restore --name` | a master or a peer has heard from that node, or the file has a write-off |
 | `node --take-file` | a peer has a later epoch of the same history, or a master has heard of a later write-off |
 | `release --write-off` | any region's master has heard of a later epoch than the command could fetch |
 
@@ -22,4 +22,13 @@ A peer that serves is no reason to refuse `--create`, since founders are formatt
 
 **What is left.** With all who know better down, the slip looks the same as the intended use.
 
-A tester also showed that `--create` is accepted for the nodes of a lost region, while another region serves. A node tells only its own region's masters that it has run, so asking the others would find nothing. Its peers have heard from it, but no command can ask them that. Either nodes must tell every region's masters, or peers must answer that question. `known_bug_a_node_of_a_lost_region_is_not_created_again` shows it.
+## `--create` for a node of a lost region
+
+**Who found it.** A tester. A node tells only its own region's masters that it has run, so `--create` was accepted once those were lost with it, although other regions served.
+
+**The fix.** Each node keeps the peers that it has heard from in the file `heard-from`, and the three commands ask all peers. A node counts a peer only once its own replicas have been whole, so founders that were all started unformatted can still be formatted.
+To tell every region's masters instead would fail behind the documented firewall, which opens a separate master only to its own region's nodes.
+
+**The test.** `a_node_of_a_lost_region_is_not_created_again`, which also restarts the peers.
+
+**The cost.** One call to each peer, and 2 s for each 256 whose hosts are silent. A founder whose folder is emptied after it has greeted a working cluster must start without `--create`.
