@@ -1,6 +1,6 @@
 # Regions that were long without sources waited for one that was down
 
-**Who found it.** An outside check of 0.5.0.
+**Who found it.** The project itself, which listed it as a limit of 0.5.0.
 
 **How it showed.** A region's sources came back after 100 s or more. Its masters gave no time until they had heard every other region.
 

@@ -1,6 +1,6 @@
 //! Each reply against true time and against the rebuilt ledger.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use meridian_engine::LOGGED_AHEAD_MAX;
 use meridian_model::feed::{self, GroupEvents};
@@ -79,9 +79,21 @@ fn check_order(world: &World, first_sent: &FirstSent) -> Judgement {
         matches!(it.3.request, Request::Now | Request::Balances { at: ReadAt::Leased, .. })
     };
     check_none_below(&Vec::from_iter(fresh.iter().copied().filter(|it| !is_local(it))), &fresh)?;
+    // A call to the real client names no node.
+    let region_of = |it: &Call| Some(world.topology.nodes.get(usize::from(it.to.node))?.region);
+    let identity = |it: &Call| match &it.request {
+        Request::Transfer(transfer) => Some(transfer.identity),
+        _ => None,
+    };
     (0..world.shape.regions).try_for_each(|region| {
-        let is_there =
-            |it: &Fresh| world.topology.nodes[usize::from(it.3.to.node)].region == region;
+        // Any try of a transfer may have stamped it.
+        let elsewhere =
+            world.calls().iter().filter(|it| region_of(it).is_some_and(|it| it != region));
+        let sent_elsewhere = HashSet::<Identity>::from_iter(elsewhere.filter_map(identity));
+        let is_there = |it: &Fresh| {
+            region_of(it.3) == Some(region)
+                && identity(it.3).is_none_or(|it| !sent_elsewhere.contains(&it))
+        };
         let there = Vec::from_iter(fresh.iter().copied().filter(is_there));
         check_none_below(&there, &there)
     })
