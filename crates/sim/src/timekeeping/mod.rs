@@ -223,7 +223,12 @@ impl Run {
     fn handle(&mut self, event: Event) -> Result<(), Violation> {
         let now = self.now();
         match event {
-            Event::Poll { node } if self.is_away(node) => self.queue.push(now + POLL, event),
+            Event::Poll { node } if self.is_away(node) => {
+                // A paused clock gets rid of no sample, and by a counter that went back they are not even old.
+                let broken_until = &mut self.nodes[node].broken_until;
+                *broken_until = broken_until.map(|it| it.max(now));
+                self.queue.push(now + POLL, event);
+            }
             Event::Answer { node, .. } if self.is_away(node) => {}
             Event::Poll { node } => {
                 let counter = self.counter(node);

@@ -59,7 +59,7 @@ fn known_bug_a_region_that_is_added_during_a_step_answers_ahead() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    assert_sound([VARIED_FROM + 7_441, VARIED_FROM + 7_490]);
+    assert_sound([VARIED_FROM + 7_441, VARIED_FROM + 7_490, PARTED_FROM + 40_100]);
     assert_sound([
         5_120, 5_294, 5_335, 13_177, 21_073, 21_699, 23_462, 23_834, 29_467, 37_170, 37_887,
         38_929, 39_084, 40_260,
