@@ -56,7 +56,7 @@ In the model all five run masters, and leave one out. It takes two rounds, pledg
 With those rules any two quorums share an honest master. Each is needed, and the model shows two limits:
 
 - **Four machines cannot have it.** Two of three and three of four may share only the liar. So the known issue would stay for them.
-- **One old disk beside a liar breaks it,** since it brings a commitment back. Today an old disk cannot part the quorums that tell the time.
+- **One old disk beside a liar breaks it,** since it brings a commitment back. Today an old disk cannot part the quorums that tell the time. To keep commitments off the disk avoids that, but a reboot of one of the last three then stops the time for good.
 
 So it would buy five machines a second loss without `move-masters`, for a new way to a wrong order, and for a second kind of quorum in every node's clock and every far region. Order comes first, so we left it.
 The epoch that a node makes has neither limit, and is the one to try next. Voters would take from a node only the step that they work out themselves. But `changes` could name no token for it, and an epoch that only lost nodes know of holds up a restart.

@@ -208,6 +208,7 @@ For the rules as they stand, see Joining.
 - [even-masters-drifted-apart](even-masters-drifted-apart.md): an even number of masters without sources drifted apart.
 - [stepping-source-blocked-a-restart](stepping-source-blocked-a-restart.md): one source that kept stepping blocked the restart of the time.
 - [two-witnesses-split-four-masters](two-witnesses-split-four-masters.md): two witnesses split four masters for good.
+- [holdover-of-nine-seconds](holdover-of-nine-seconds.md): a node served for 9.2 s without its masters, where 10 are promised.
 - [split-founding](split-founding.md): new masters took two times.
 - [slew-kept-masters-waiting](slew-kept-masters-waiting.md): rebooted masters waited for as long as their sources slewed.
 - [region-long-without-sources](region-long-without-sources.md): regions that were long without sources waited for one that was down.

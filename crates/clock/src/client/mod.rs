@@ -110,6 +110,10 @@ impl ClientOptions {
         self.poll * self.window_polls as i64
     }
 
+    fn longest_round(&self) -> Span {
+        self.poll.ppm(1_000_000 + 10_000 * i64::from(self.jitter_percent))
+    }
+
     /// Says what is wrong with options on which [`Client::new`] would panic.
     pub fn validate(&self) -> Result<(), String> {
         let (sources, liars) = (self.sources.len(), self.liars);
@@ -280,7 +284,15 @@ impl Client {
         self.counter = now;
     }
 
+    /// An agreement expires with its oldest sample. So while no answers come, it is made anew of ever younger ones.
+    fn outlast_silence(&mut self, now: Monotonic) {
+        let Some(last) = self.agreed.filter(|it| it.estimate.at <= self.last_round) else { return };
+        self.agree(now);
+        self.agreed.iter_mut().for_each(|it| it.stale_from = it.stale_from.min(last.stale_from));
+    }
+
     fn begin_round(&mut self, now: Monotonic) {
+        self.outlast_silence(now);
         let poll = self.options.poll;
         let period = if self.read(now).is_ok() {
             self.retry = RETRY_MIN.min(poll);
@@ -300,7 +312,8 @@ impl Client {
     }
 
     fn agree(&mut self, now: Monotonic) {
-        self.sources.iter_mut().for_each(|it| it.expire(now - self.options.window()));
+        let (since, round) = (now - self.options.window(), self.options.longest_round());
+        self.sources.iter_mut().for_each(|it| it.expire(since, since + round));
         let heard = self.heard_since(NEVER, now);
         let intervals: Vec<_> = heard.iter().map(|it| it[0]).collect();
         let agreement = agree(&intervals, self.quorums().time - 1);

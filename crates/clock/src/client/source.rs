@@ -161,7 +161,10 @@ impl Source {
         near.map(|it| it.asked).max()
     }
 
-    pub fn expire(&mut self, received_before: Monotonic) {
+    /// If the newest is from before `last_before`, only that is kept.
+    pub fn expire(&mut self, received_before: Monotonic, last_before: Monotonic) {
+        let last = self.samples.back().map(|it| it.said[0].at).filter(|&it| it < last_before);
+        let received_before = received_before.max(last.unwrap_or(NEVER));
         self.samples.retain(|it| it.said[0].at >= received_before);
     }
 

@@ -210,6 +210,32 @@ fn known_bug_a_region_that_reboots_during_a_step_allows_for_one_dead_master_of_t
     reboot_during_a_step_beside_a_dead_master(3).unwrap();
 }
 
+/// For how long node 0 serves once it is cut off from so many masters. It has asked them within the last 125 ms.
+fn holdover(masters: usize, regions: usize, dead: usize, after: Span) -> Result<Span, Violation> {
+    let mut run = begin_with(masters, regions, true, None)?;
+    run.run_for(secs(15) + after)?;
+    let cut = run.now();
+    run.nodes[0].cut_until[..dead].fill(cut + secs(20));
+    while run.read(0).is_some() {
+        run.run_for(millis(5))?;
+    }
+    Ok(run.now() - cut)
+}
+
+#[test]
+fn a_node_serves_for_ten_seconds_after_the_last_poll_that_a_quorum_has_answered() -> Ending {
+    for (masters, regions, dead) in [(3, 1, 3), (3, 1, 2), (4, 1, 4), (5, 1, 3), (3, 2, 2)] {
+        for after in (0..500).step_by(70) {
+            let served = holdover(masters, regions, dead, millis(after))?;
+            assert!(
+                served >= millis(9_875),
+                "{served} without {dead} of {masters} in {regions} regions"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// They seem to step all the time.
 #[test]
 fn sources_that_slew_fast_do_not_keep_rebooted_masters_waiting() -> Ending {
