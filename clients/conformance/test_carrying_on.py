@@ -85,6 +85,23 @@ def test_a_long_answer_that_is_stalled_ends_by_its_deadline(name: str, tmp_path:
         assert client.ask("audit") == ["refused"]
 
 
+def test_a_long_audit_is_waited_for_although_its_first_tries_were_refused(
+    name: str, tmp_path: Path
+) -> None:
+    tries = itertools.count()
+
+    def audit(request: Any, context: ServicerContext) -> Iterator[Any]:
+        if next(tries) < 4:
+            context.abort(StatusCode.UNAVAILABLE, "a leader is being elected")
+        for _ in range(120):
+            yield ledger.AuditPart(timestamp=NOW)
+            time.sleep(0.1)
+        yield ledger.AuditPart(timestamp=NOW, end={})
+
+    with client_of_stand_in(name, tmp_path, timeout_ms=10_000, Audit=audit) as client:
+        assert client.ask("audit") == []
+
+
 def test_an_idle_client_does_not_keep_asking_a_sick_node_for_changes(
     name: str, tmp_path: Path
 ) -> None:

@@ -110,3 +110,50 @@ def test_a_balancer_serves_if_no_node_of_any_region_can_be_reached(
         for number in 1, 2:
             assert client.ask("transfer", number, "1:-5", "2:5") == [f"confirmed {NOW}"]
             assert client.ask("lookup", 1, 9) == ["nothing"]
+
+
+def test_a_client_follows_a_node_to_its_new_address(
+    name: str, tmp_path: Path, listen: Callable[[], socket.socket]
+) -> None:
+    """Every address is a relay to one server. Those that the client began with are then closed."""
+    relays: list[tuple[socket.socket, str]] = []
+    sockets: list[socket.socket] = []
+    moved: list[str] = []
+    has_heard = threading.Event()
+
+    def relay(listener: socket.socket, address: str, made: list[socket.socket]) -> None:
+        host, port = address.split(":")
+        with contextlib.suppress(OSError):
+            while True:
+                ends = listener.accept()[0], socket.create_connection((host, int(port)))
+                made.extend(ends)
+                for pair in ends, ends[::-1]:
+                    threading.Thread(target=copy_slowly, args=pair, daemon=True).start()
+
+    def route(address: str, made: list[socket.socket] = sockets) -> str:
+        relays.append((listener := listen(), address))
+        made.append(listener)
+        threading.Thread(target=relay, args=(listener, address, made), daemon=True).start()
+        return address_of(listener)
+
+    def routes(request: Any, context: ServicerContext) -> Any:
+        members = members_of(tmp_path)
+        members.epoch = len(moved)
+        for member in members.nodes if moved else []:
+            member.address = moved[0]
+        if request.members_from_epoch > 1:
+            has_heard.set()
+        return ledger.RoutesReply(members=members)
+
+    def lookup(request: Any, context: ServicerContext) -> Any:
+        return ledger.LookupReply(state="STATE_NOTHING", timestamp=NOW)
+
+    methods = {"Routes": routes, "Lookup": lookup}
+    with client_of_stand_in(name, tmp_path, timeout_ms=20_000, route=route, **methods) as client:
+        assert client.ask("lookup", 1, 9) == ["nothing"]
+        moved.append(route(relays[0][1], []))
+        assert has_heard.wait(60)
+        for each in sockets:
+            with contextlib.suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
+        assert client.ask("lookup", 1, 9) == ["nothing"]

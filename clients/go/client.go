@@ -82,12 +82,12 @@ func (bearer) RequireTransportSecurity() bool { return true }
 // New makes a client, which connects to a node when a request needs it.
 func New(options Options) (*Client, error) {
 	c := &Client{timeout: cmp.Or(options.Timeout, 10*time.Second)}
-	c.cluster = cluster{regions: map[*node]uint32{}, leaders: map[uint32]hint{}, home: options.Region}
+	c.cluster = cluster{given: map[*node]bool{}, regions: map[*node]uint32{}, leaders: map[uint32]hint{}, home: options.Region}
 	for _, address := range options.Addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
 			return nil, fmt.Errorf("%q is not an address: write HOST:PORT", address)
 		}
-		c.cluster.seeds = append(c.cluster.seeds, &node{address: address})
+		c.cluster.seeds = append(c.cluster.seeds, newNode(address))
 	}
 	if len(c.cluster.seeds) == 0 {
 		return nil, errors.New("give the address of at least one node")

@@ -23,10 +23,12 @@ type hint struct {
 type cluster struct {
 	mu      sync.RWMutex
 	members *pb.Members
-	// nodes are only ever added, so those that are known keep their addresses.
+	// nodes are only ever added.
 	nodes, active []*node
 	// seeds that are no member's address may be load balancers, and the only way in.
-	seeds   []*node
+	seeds []*node
+	// given are the nodes that are still at the address of a seed.
+	given   map[*node]bool
 	regions map[*node]uint32
 	leaders map[uint32]hint
 	home    *uint32
@@ -82,11 +84,19 @@ func (c *cluster) follow(members *pb.Members) {
 	clear(c.leaders)
 	for i, member := range members.Nodes {
 		if i == len(c.nodes) {
-			added := &node{address: member.Address}
-			if at := slices.IndexFunc(c.seeds, func(n *node) bool { return n.address == member.Address }); at >= 0 {
+			added := newNode(member.Address)
+			if at := slices.IndexFunc(c.seeds, func(n *node) bool { return n.address() == member.Address }); at >= 0 {
 				added, c.seeds = c.seeds[at], slices.Concat(c.seeds[:at], c.seeds[at+1:])
+				c.given[added] = true
 			}
 			c.nodes, c.regions[added] = append(c.nodes, added), member.Region
+		}
+		if n := c.nodes[i]; n.address() != member.Address {
+			if c.given[n] {
+				c.seeds = append(c.seeds, newNode(n.address()))
+				delete(c.given, n)
+			}
+			n.at.Store(new(member.Address))
 		}
 		if isActive(member) {
 			c.active = append(c.active, c.nodes[i])

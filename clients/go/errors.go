@@ -92,16 +92,16 @@ const causeBusy, causeLasting = "busy", "lasting"
 func (f *failure) isExcess() bool { return f.cause == causeBusy || f.cause == causeLasting }
 
 func (n *node) late(shun time.Duration) *failure {
-	return &failure{message: n.address + ": no answer came in time", shun: shun}
+	return &failure{message: n.address() + ": no answer came in time", shun: shun}
 }
 
 func (n *node) malformed(what string) *failure {
-	return &failure{message: n.address + ": " + what, shun: shunTime}
+	return &failure{message: n.address() + ": " + what, shun: shunTime}
 }
 
 // said is what the node's own word amounts to.
 func (n *node) said(word *pb.Failure) *failure {
-	f := &failure{message: n.address + ": " + word.GetMessage()}
+	f := &failure{message: n.address() + ": " + word.GetMessage()}
 	if bad := word.GetInvalid(); bad != nil {
 		f.noEffect = true
 		f.permanent = &InvalidError{strings.TrimPrefix(bad.Kind.String(), "KIND_"), word.Message, bad.Wallet, Timestamp(bad.Timestamp)}
@@ -127,7 +127,7 @@ func (n *node) said(word *pb.Failure) *failure {
 // failed is what a failed gRPC call amounts to.
 func (n *node) failed(err error, trailer metadata.MD) *failure {
 	ended := status.Convert(err)
-	f := &failure{message: n.address + ": " + ended.Message(), shun: shunTime}
+	f := &failure{message: n.address() + ": " + ended.Message(), shun: shunTime}
 	switch ended.Code() {
 	case codes.Unauthenticated, codes.PermissionDenied:
 		return &failure{message: f.message, noEffect: true, denial: ended.Code(), permanent: fmt.Errorf("%w: %s", ErrDenied, ended.Message())}

@@ -94,8 +94,7 @@ func rowsOf[Wire, Row any, Part part[Wire]](ctx context.Context, c *Client, read
 				if end != nil {
 					return nil
 				}
-				// A part without rows earns time only on the first few tries.
-				if len(rows) > 0 || t.failures <= freeMoves && !Part(wire).GetStalled() {
+				if len(rows) > 0 || !Part(wire).GetStalled() && t.earnsTime() {
 					deadline = time.Now().Add(c.timeout)
 				}
 			}

@@ -36,7 +36,7 @@ func (i *instant) age() time.Duration { return time.Since(start) - time.Duration
 
 // A node connects when it is first needed.
 type node struct {
-	address               string
+	at                    atomic.Pointer[string]
 	shunnedUntil, heardAt instant
 	transfers, reads      queue
 	room                  room
@@ -51,10 +51,19 @@ type node struct {
 	isWatched bool
 }
 
-// A link is replaced when its node falls silent. gRPC would go on using a connection that a firewall has forgotten.
+func newNode(address string) *node {
+	n := &node{}
+	n.at.Store(&address)
+	return n
+}
+
+func (n *node) address() string { return *n.at.Load() }
+
+// A link is replaced when its node falls silent or has moved. gRPC would go on using a connection that a firewall has forgotten.
 type link struct {
-	conn  *grpc.ClientConn
-	close context.CancelFunc
+	address string
+	conn    *grpc.ClientConn
+	close   context.CancelFunc
 	// longReads keep it open after that, since some cannot move.
 	longReads sync.WaitGroup
 }
@@ -114,7 +123,8 @@ func (n *node) lastingLedger() (_ pb.LedgerClient, release func()) {
 // relink needs the node's lock.
 func (c *Client) relink(n *node) error {
 	options := append([]grpc.DialOption{grpc.WithTransportCredentials(notingTransport{c.transportTo(n), n})}, c.dialOptions...)
-	conn, err := grpc.NewClient("passthrough:///"+n.address, options...)
+	address := n.address()
+	conn, err := grpc.NewClient("passthrough:///"+address, options...)
 	if err != nil {
 		return err
 	}
@@ -126,7 +136,7 @@ func (c *Client) relink(n *node) error {
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	n.link = &link{conn: conn, close: cancel}
+	n.link = &link{address: address, conn: conn, close: cancel}
 	return nil
 }
 
@@ -162,7 +172,7 @@ func (c *Client) greet(n *node) *greeting {
 		}
 	}
 	g := &greeting{ended: make(chan struct{})}
-	if n.greeting == nil {
+	if n.greeting == nil || n.link.address != n.address() {
 		if err := c.relink(n); err != nil {
 			g.failed = unsent(n.failed(err, nil))
 			close(g.ended)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -62,6 +63,17 @@ type tries struct {
 	// inDoubt is set once a try was sent and its node did not rule it out.
 	inDoubt bool
 	last    *failure
+	// working are the tries that have shown work, by the failures before each.
+	working []int
+}
+
+// earnsTime is asked for a part without rows. Only the first few tries that have one earn time by it, or an
+// answer that always broke would be retried for ever.
+func (t *tries) earnsTime() bool {
+	if len(t.working) <= freeMoves && !slices.Contains(t.working, t.failures) {
+		t.working = append(t.working, t.failures)
+	}
+	return slices.Contains(t.working, t.failures)
 }
 
 // grown is how long to wait for something. It grows, so that a slow cluster can still be used.

@@ -102,8 +102,36 @@ def test_a_child_is_refused_its_parents_listing_and_does_not_spoil_it(node: List
     assert output_of(node, story) == ["True", str(PARTS * ROWS)]
 
 
+def test_an_idle_worker_pays_after_all_nodes_were_replaced(node: Listing) -> None:
+    old, server = StandIn(), grpc.server(ThreadPoolExecutor(8))
+    members = ledger.Members(cluster_id="c", regions=1, shards=1, groups=1)
+    old.Routes = lambda *_: ledger.RoutesReply(members=members)
+    ledger_pb2_grpc.add_LedgerServicer_to_server(old, server)
+    old.port = server.add_insecure_port("localhost:0")
+    members.nodes.add(name="old", address=f"localhost:{old.port}")
+    server.start()
+    story = """
+        client = meridian.Client(**OPTIONS | {"timeout": 10})
+        if fork():
+            os.wait()
+        else:
+            os.closerange(3, 1000)
+            print("forked")
+            input()
+            print(client.transfer(PAYMENT).confirmed)
+    """
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(program(old, story), **pipes) as parent:
+        assert parent.stdout.readline() == "forked\n"
+        members.epoch, members.nodes[0].retired = 1, True
+        members.nodes.add(name="new", address=f"localhost:{node.port}")
+        assert node.was_asked_for_routes.wait(60)
+        server.stop(None).wait()
+        assert parent.communicate("\n", PATIENT)[0] == "True\n"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no loop before a call")
-def test_known_bug_an_idle_worker_misses_changes_of_the_nodes(node: Listing) -> None:
+def test_known_bug_an_idle_worker_whose_parent_has_ended_misses_changes(node: Listing) -> None:
     story = """
         client = meridian.Client(**OPTIONS)
         if not fork():

@@ -10,7 +10,7 @@ import { MeridianError } from "./errors.js";
 import type { End } from "./gen/meridian/v1/ledger_pb.js";
 import { broken, type Miss } from "./miss.js";
 import { type Node, SILENCE_MS } from "./node.js";
-import { anyWallet, FREE_MOVES, Request, Tries, type Try } from "./retry.js";
+import { anyWallet, Request, Tries, type Try } from "./retry.js";
 import type { Period } from "./values.js";
 
 export type Method<I extends DescMessage, O extends DescMessage> = DescMethod & { input: I; output: O };
@@ -103,8 +103,7 @@ export async function* pagesOf<I extends DescMessage, O extends DescMessage, Row
           yield rows;
         }
         if (end) return timestamp;
-        // A part without rows earns time only on the first few tries.
-        if (last !== undefined || (tries.failures <= FREE_MOVES && !stalled)) {
+        if (last !== undefined || (!stalled && tries.earnsTime())) {
           deadline = performance.now() + cluster.timeoutMs;
         }
       }

@@ -20,11 +20,13 @@ export class Cluster {
   routesAskedAt = 0;
   isClosed = false;
   #members: Members | undefined;
-  /** They are only ever added, so those that are known keep their addresses. */
+  /** They are only ever added. */
   readonly #nodes: Node[] = [];
   #active: Node[] = [];
   /** Those that are no member's address may be load balancers, and the only way in. */
   #seeds: Node[];
+  /** The nodes that are still at the address of a seed. */
+  readonly #given = new Set<Node>();
   readonly #leaders = new Map<number, { node: Node; term: bigint }>();
 
   constructor(
@@ -72,9 +74,16 @@ export class Cluster {
       return;
     for (const { address, region } of members.nodes.slice(this.#nodes.length)) {
       const node = this.#seeds.find((seed) => seed.address === address) ?? new Node(address, this);
+      if (this.#seeds.includes(node)) this.#given.add(node);
       this.#seeds = this.#seeds.filter((seed) => seed !== node);
       this.#nodes.push(node);
       node.region = region;
+    }
+    for (const [place, node] of this.#nodes.entries()) {
+      const address = members.nodes[place]?.address ?? node.address;
+      if (address !== node.address && this.#given.delete(node))
+        this.#seeds.push(new Node(node.address, this));
+      node.address = address;
     }
     this.#members = members;
     this.#active = this.#nodes.filter((_, place) => members.nodes[place]?.retired === false);

@@ -36,7 +36,8 @@ export class Node implements Peer {
   #isWatching = false;
 
   constructor(
-    readonly address: string,
+    /** The next link goes there. */
+    public address: string,
     private readonly cluster: Cluster,
   ) {}
 

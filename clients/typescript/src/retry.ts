@@ -7,7 +7,7 @@ import { type Node, SILENCE_MS } from "./node.js";
 
 /** How long a live node gets for a short call before another is asked too. */
 export const PATIENCE_MS = 1000;
-export const FREE_MOVES = 3;
+const FREE_MOVES = 3;
 const BACKOFF_FIRST_MS = 10;
 const BACKOFF_MS_MAX = 320;
 const RETRIES_MAX = 4096;
@@ -44,6 +44,8 @@ export class Tries {
   /** A try was sent, and its node did not rule it out. */
   isInDoubt = false;
   last: Miss | undefined;
+  /** The tries that have shown work, by the failures before each. */
+  #working: Set<number> | undefined;
 
   constructor(
     readonly wallet: bigint,
@@ -51,6 +53,13 @@ export class Tries {
     /** A healthy node may take seconds, so it is waited for. */
     readonly isSlow = false,
   ) {}
+
+  /** By a part without rows. Only a few tries do, or an answer that always broke would be retried for ever. */
+  earnsTime(): boolean {
+    const working = (this.#working ??= new Set());
+    if (working.size <= FREE_MOVES) working.add(this.failures);
+    return working.has(this.failures);
+  }
 
   /** It would end so. A late answer is better than that, so it is never held back. */
   get isUnknown(): boolean {

@@ -135,6 +135,7 @@ class AsyncClient:
         if session is None or session.loop is not loop or session.links.maker != process:
             if session is not None and session.links.maker != process:
                 _inherited.append(session)
+            self._cluster.follow_ancestor()
             if self._file:
                 # The nodes may have changed while no session followed them.
                 with contextlib.suppress(OSError, ValueError):

@@ -13,7 +13,7 @@ from meridian import _wire
 from meridian._cluster import Node
 from meridian._errors import Denied, Refused
 from meridian._links import Links
-from meridian._retry import FREE_MOVES, PATIENCE, SHUN, Tries, TryFailed
+from meridian._retry import PATIENCE, SHUN, Tries, TryFailed
 from meridian._transport import Call, CallFailed
 from meridian.v1 import ledger_pb2 as ledger
 from meridian.v1 import types_pb2 as pb
@@ -164,10 +164,9 @@ async def parts(
                     yield part
                     if part.HasField("end"):
                         return
-                    # A part without rows earns time only on the first few tries.
                     if more:
                         tries = Tries(tries.wallet, time.monotonic() + timeout)
-                    elif tries.failures <= FREE_MOVES and not part.stalled:
+                    elif not part.stalled and tries.earns_time():
                         tries.deadline = time.monotonic() + timeout
         except TryFailed as failed:
             if not may_move:

@@ -4,8 +4,9 @@ import itertools
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from meridian._process import SharedMembers
 from meridian.v1 import ledger_pb2 as ledger
 
 _WORD = (1 << 64) - 1
@@ -22,6 +23,16 @@ class Node:
     overloaded_until: float = 0.0
     is_sick: bool = False
     """By its last routes."""
+    first: str = field(init=False)
+    told: str = field(init=False)
+    """Where the newest list of members has it."""
+
+    def __post_init__(self) -> None:
+        self.first = self.told = self.address
+
+    def try_other_address(self) -> None:
+        """After a failure to connect. Its first address may be a way in that only we have."""
+        self.address = self.told if self.address == self.first else self.first
 
     def shun(self, seconds: float) -> None:
         self.shunned_until = time.monotonic() + seconds
@@ -35,6 +46,7 @@ class Cluster:
         """The highest timestamp in any answer."""
         self.next_epoch = 0
         self._id: str | None = None
+        self._for_workers = SharedMembers()
         self._seeds = [Node(address, address) for address in seeds]
         self._nodes: list[Node] = []
         self.active = self._seeds
@@ -43,7 +55,7 @@ class Cluster:
         self._leaders: dict[int, tuple[int, Node]] = {}
 
     def follow(self, members: ledger.Members) -> None:
-        """Nodes are only ever added, so those that are known keep their addresses."""
+        """Nodes are only ever added."""
         is_news = members.epoch >= self.next_epoch and self._id in (None, members.cluster_id)
         is_sound = members.regions and members.groups and any(not n.retired for n in members.nodes)
         if not (is_news and is_sound):
@@ -54,11 +66,19 @@ class Cluster:
             node.name, node.region = member.name, member.region
             self._nodes.append(node)
             self._seeds = [it for it in self._seeds if it is not seed]
-        known = zip(self._nodes, members.nodes, strict=False)
+        known = list(zip(self._nodes, members.nodes, strict=False))
+        for node, member in known:
+            node.told = member.address
+        self._for_workers.write(members)
         self.active = [node for node, member in known if not member.retired]
         self._leaders = {it: hint for it, hint in self._leaders.items() if hint[1] in self.active}
         self._id, self.next_epoch = members.cluster_id, members.epoch + 1
         self._regions, self._shards, self._groups = members.regions, members.shards, members.groups
+
+    def follow_ancestor(self) -> None:
+        """In a forked process, which has followed nothing between the fork and its first call."""
+        if members := self._for_workers.read():
+            self.follow(members)
 
     def refused_names(self, dialled: Node) -> set[str]:
         """Those in the certificates of the other retired nodes, whose keys may be a thief's."""

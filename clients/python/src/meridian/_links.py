@@ -110,6 +110,8 @@ class Links:
         finally:
             if connection and not link:
                 connection.retire()
+            if not link:
+                node.try_other_address()
         self._links[node] = link
         return link
 

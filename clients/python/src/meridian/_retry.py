@@ -164,9 +164,17 @@ class Tries:
     """Some try was sent, and its node never ruled it out."""
     last: TryFailed | None = None
     _tried: tuple[Node, ...] = ()
+    _working: frozenset[int] = frozenset()
+    """The tries that have shown work, by the failures before each."""
 
     def __init__(self, wallet: int, deadline: float, writes: bool = False) -> None:
         self.wallet, self.deadline, self.writes = wallet, deadline, writes
+
+    def earns_time(self) -> bool:
+        """By a part without rows. Only a few tries do, or one that always broke would never end."""
+        if len(self._working) <= FREE_MOVES:
+            self._working |= {self.failures}
+        return self.failures in self._working
 
     def is_unknown(self) -> bool:
         """Whether it would end so. A late answer is better than that, so it is never held back."""

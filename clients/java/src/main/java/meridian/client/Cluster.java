@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import meridian.v1.LedgerOuterClass.Member;
 import meridian.v1.LedgerOuterClass.Members;
@@ -28,8 +30,11 @@ final class Cluster {
   /** Those that are no member's address may be load balancers, and the only way in. */
   private final List<Node> seeds = new ArrayList<>();
 
-  /** They are only ever added, so those that are known keep their addresses. */
+  /** They are only ever added. */
   private final List<Node> nodes = new ArrayList<>();
+
+  /** The nodes that are still at the address of a seed. */
+  private final Set<Node> given = new HashSet<>();
 
   private final List<Node> active = new ArrayList<>();
   private final Map<Integer, Hint> leaders = new HashMap<>();
@@ -93,9 +98,15 @@ final class Cluster {
       if (i == nodes.size()) {
         var seed = seeds.stream().filter(it -> it.address.equals(member.getAddress())).findFirst();
         seed.ifPresent(seeds::remove);
+        seed.ifPresent(given::add);
         nodes.add(seed.orElseGet(() -> new Node(member.getAddress())));
         nodes.get(i).region = member.getRegion();
       }
+      Node node = nodes.get(i);
+      if (!node.address.equals(member.getAddress()) && given.remove(node)) {
+        seeds.add(new Node(node.address));
+      }
+      node.address = member.getAddress();
       if (member.getRetired()) {
         retired.put("node-" + i + ".meridian", nodes.get(i));
       } else {

@@ -144,8 +144,7 @@ final class LongRead<Q, W, R> {
           return null;
         }
         if (part.rows.isEmpty()) {
-          // A part without rows earns time only on the first few tries.
-          if (!part.isStalled && tries.failures <= Tries.FREE_MOVES) {
+          if (!part.isStalled && tries.earnsTime()) {
             tries.deadline = newTries().deadline;
           }
         } else if (cursor == null) {

@@ -13,7 +13,8 @@ import java.util.function.Consumer;
 
 /** What is known of one node. Only the client's own thread touches it, but for one field. */
 final class Node {
-  final String address;
+  /** The next channel goes there. */
+  String address;
 
   /** Negative for a seed that is no member's address. */
   int region = -1;

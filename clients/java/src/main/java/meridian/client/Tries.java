@@ -9,7 +9,7 @@ final class Tries {
   /** How long a live node gets for a short call before another is asked too. */
   static final long PATIENCE = 1_000_000_000;
 
-  static final int FREE_MOVES = 3;
+  private static final int FREE_MOVES = 3;
   private static final long BACKOFF_FIRST = 10_000_000;
   private static final long BACKOFF_MAX = 320_000_000;
 
@@ -25,6 +25,11 @@ final class Tries {
   private final List<Node> tried = new ArrayList<>();
   private Failure last;
 
+  /** How many tries have shown work, and the failures before the last of them. */
+  private int working;
+
+  private int workedAfter = -1;
+
   Tries(long wallet, boolean writes, long timeoutNanos) {
     this.wallet = wallet;
     this.writes = writes;
@@ -34,6 +39,13 @@ final class Tries {
 
   Node pick(Cluster cluster) {
     return cluster.pick(wallet, writes, tried);
+  }
+
+  /** By a part without rows. Only a few tries do, or one that always broke would never end. */
+  boolean earnsTime() {
+    working += workedAfter == failures ? 0 : 1;
+    workedAfter = failures;
+    return working <= FREE_MOVES + 1;
   }
 
   long left() {
