@@ -15,14 +15,13 @@ This page has the rest. Most of it comes from reading the code or from one run, 
 - Groups were twice held for over 80 s after a dead node was replaced and a process restarted, amid a holdover and a small step. It was not traced, and 79 runs of a later commit did not show it.
 - After an epoch is made by hand on one node only, another that restarts stayed out for over 20 s, and blamed its clock.
 - A voter that was dropped while a cluster file cannot spread may stay out.
-- A client behind a load balancer may keep its connection to a revoked node. A long audit earns no more time after four failed tries.
+- A client behind a load balancer may keep its connection to a revoked node.
 - A paused successor may make `drain` wait two minutes, whatever its timeout.
 - `chaos --seed 31` missed 442 requests, and one run of the archive 226,558 on an overloaded host. Transfers once waited 9 s beside a damaged archive, and a read got no answer as disks filled. None was traced.
 - With thousands of currencies, audits that wait [keep the totals of their scans](bugs/one-line-for-all-audits.md), which count against no limit. A lane also adds up a page in time that grows with the square of its currencies.
 - Checking a cluster file takes time in proportion to its nodes times its pins. A long file is hashed for each `Status` and `GetClusterFile`, on a thread that may carry payments.
 - A lane asks for the free room on its disk itself, which could block on a network file system that hangs. Another program can [fill the disk faster than a node looks](disks-that-fill.md#what-is-left).
 - Seconds after a starved leader has lost its group, a node can still [refuse a lone request](bugs/ever-later-leader.md) for a `slow_leader`.
-- Two nodes that are over 1.2 s of round trip apart [make no new connection](bugs/slow-handshakes-in-the-simulator.md). The simulator has no such limit.
 - After a loss of hours in a large ledger, a group [stays read-only for minutes](half-applied.md#what-is-left) while it finds its half-applied transfers.
 - A hot payee near its limit is [slow to recover](commit-by-the-batch.md#what-is-left), and a hot group [never leaves a slow machine](health.md#not-solved) that it fills by itself.
 - A flood of wide transfers [raises other payers' p99](bulk-beside-payers.md) about fourfold, and a [hung disk that heals](sick-disk.md) can double it for two seconds.
@@ -30,8 +29,7 @@ This page has the rest. Most of it comes from reading the code or from one run, 
 
 ## Could mislead an operator
 - Among four nodes or more, one retransmission and then a brief stall of three links can [put a healthy node on probation](bugs/stalls-taken-for-a-pause.md), by reading.
-- The console says "All is well" with one of three references dead, since it does not ask them.
-- `status` blames the network and the clocks if hosts have restored different times. `audit --transfers` asks for a correcting transfer even for a late leg whose money is right.
+- `audit --transfers` asks for a correcting transfer even for a late leg whose money is right.
 
 ## Tried again, and not seen
 | what was reported | what was tried |

@@ -390,6 +390,10 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [no-node-left-to-call](no-node-left-to-call.md) †: a drain left new clients no node to call.
 - [drain-before-successors-listen](drain-before-successors-listen.md): a drain was refused while its successors were starting.
 - [two-drains-at-once](two-drains-at-once.md): two drains at once both passed their checks.
+- [unchecked-changes](unchecked-changes.md): changes that did not fit, or could not be taken back, were made.
+- [missed-settings](missed-settings.md) †: a node that missed a `set` went by the old value.
+- [moves-and-repairs-by-the-manual](moves-and-repairs-by-the-manual.md): four procedures of the manual failed.
+- [upgrade-after-a-drained-region](upgrade-after-a-drained-region.md): an upgrade after a region was drained stopped all payments.
 
 ## Commands that misled or refused
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.
@@ -438,6 +442,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [set-moved-a-quorum](set-moved-a-quorum.md): one `set` of ports stopped all payments.
 - [node-never-ran-a-master-again](node-never-ran-a-master-again.md): a node whose master was moved never ran one again.
 - [whole-beside-outdated-masters](whole-beside-outdated-masters.md): `whole` passed while separate masters counted one that had gone.
+- [all-is-well](all-is-well.md) †: `status` and the console said that all was well.
 
 ## Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -566,6 +571,9 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [rejection-held-after-an-outage](rejection-held-after-an-outage.md): the Rust client held a rejection for twice the outage before it.
 - [answers-lost-over-http](answers-lost-over-http.md): answers over HTTP were missing, or read as unknown.
 - [refusals-that-were-not-told](refusals-that-were-not-told.md): two refusals were not told.
+- [old-addresses](old-addresses.md) †: clients kept a node's old address, or dropped the one that they were given.
+- [audit-given-up-at-work](audit-given-up-at-work.md): clients gave up an audit that was at work.
+- [expired-in-the-socket](expired-in-the-socket.md): a paused node started a request that had expired in its socket.
 
 ## Sinks
 - [kafka-late-commit](kafka-late-commit.md): a late commit lost or doubled events in Kafka.

@@ -8,7 +8,7 @@
 Only the feed checked whether its node was cut off.
 
 **The fix.** Every long answer now checks that twice a second while it is stalled (`until_cut_off` in `node/src/service/long.rs`). It ends with a refusal, and the client resumes on another node.
-The feed's check only asked for the time, which two nodes that are cut off together still tell each other. A feed in a cut-off region of two nodes stood still for 9.7 s. So a node that hears a majority of none of its groups gives up too. That covers a region, but [not every pair](#still-open).
+The feed's check only asked for the time, which two nodes that are cut off together still tell each other. A feed in a cut-off region of two nodes stood still for 9.7 s. So a node that hears a majority of none of its groups gives up too. That covers a region, but [not every pair](#two-nodes-that-are-cut-off-together).
 
 A list of balances or postings has no cursors, and cannot go on elsewhere. Once it has sent rows it waits as before, so that a short cut does not end it.
 
@@ -35,10 +35,11 @@ Now a node gives up only if no lane hears a majority. The test is `a_slow_statem
 
 A lone survivor of three was suspected of ending slow reads of the past that it used to finish. It does not begin them, with or without the fix, since no reply leaves without a second clock.
 
-## Still open
+## Two nodes that are cut off together
 
 A tester cut two of five nodes off together. They witness for each other, and are the majority of some groups, so neither counts as cut off.
-A statement of another group stands still there for 10.1 s and fails, although the other three could give it. No answer is wrong.
+A statement of another group stood still there for 10.1 s and failed, although the other three could give it. No answer is wrong.
 
-No fix was built. The node would have to judge by the group that the stalled page asks, of which it may have no replica.
-The test is `known_bug_a_statement_stays_on_a_node_that_is_cut_off_with_the_majority_of_another_group`.
+The node now judges by the group that the stalled page asks. If the page is refused, and no frame has come from most of that group's nodes meanwhile, the answer ends and the client goes on elsewhere (`node/src/lane/heard.rs`).
+That costs one store for each frame. A caller with no retries of its own now sees the refusal after about 3 s, and not 10, if most of the group is really down.
+The test is `a_statement_leaves_a_node_that_is_cut_off_with_the_majority_of_another_group`.

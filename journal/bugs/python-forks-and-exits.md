@@ -15,4 +15,4 @@
 **The cost.** At a program's end a lookup blocks the client's loop.
 
 **A fix that was undone.** A timer started the worker's loop a second after the fork. An independent test closed the worker's descriptors later than that, and every call then hung for good.
-Nothing tells a library when a child has finished closing descriptors. So a worker follows the nodes only from its first call, as `test_known_bug_an_idle_worker…` shows.
+Nothing tells a library when a child has finished closing descriptors. So a worker follows the nodes only from its first call, as `test_known_bug_an_idle_worker…` shows. It now [begins with what its parent has heard](old-addresses.md).

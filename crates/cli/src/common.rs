@@ -26,7 +26,7 @@ pub struct ClusterArg {
     pub cluster: PathBuf,
     /// The cluster's ca.pem, if --cluster is an address.
     #[arg(long, env = "MERIDIAN_CA", value_name = "FILE")]
-    ca: Option<PathBuf>,
+    pub ca: Option<PathBuf>,
 }
 
 /// Which process of which cluster a server is to be.
@@ -83,7 +83,7 @@ impl ClusterArg {
     }
 
     /// There are none if a file was given.
-    pub fn addresses(&self) -> Vec<Address> {
+    fn addresses(&self) -> Vec<Address> {
         let words = self.cluster.to_str().filter(|_| !self.cluster.exists());
         let all = words.and_then(|it| it.split(',').map(|it| it.trim().parse().ok()).collect());
         all.unwrap_or_default()

@@ -1,10 +1,13 @@
 //! `meridian node`.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
+use anyhow::Context;
 use meridian_backup::Location;
-use meridian_node::{ArchiveOptions, LogOutput, Options};
+use meridian_node::{ArchiveOptions, Asking, LogOutput, Options};
 
 use crate::backup::KeyArg;
 use crate::common::{ProcessArgs, Usage, duration};
@@ -50,15 +53,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (name, cluster) = args.process.load()?;
+    let (name, found) = args.process.load()?;
     if args.create {
-        second_opinion::check_never_served(&cluster, &name)?;
-        return meridian_node::create(&cluster, &name);
+        second_opinion::check_never_served(&found, &name)?;
+        return meridian_node::create(&found, &name);
     } else if args.take_file {
-        second_opinion::check_may_be_taken(&cluster, &name)?;
-        return meridian_node::take_file(&cluster, &name);
+        second_opinion::check_may_be_taken(&found, &name)?;
+        return meridian_node::take_file(&found, &name);
     }
-    let cluster = meridian_node::caught_up(&cluster, &name)?;
+    // Whatever is wrong with the file or the keys, the start itself says it better.
+    let newer = |asking| meridian_node::fetch_newer_file(&found, &name, asking).ok().flatten();
+    let cluster =
+        meridian_node::caught_up(newer(Asking::Briefly).as_ref().unwrap_or(&found), &name)?;
+    let epoch = cluster.epoch;
     abort_on_panic();
     let options = Options {
         insecure: args.insecure,
@@ -82,7 +89,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     LogOutput::start_queue()?;
     let Err(error) = meridian_node::run(cluster, &name, options, archive, backup);
+    let may_start_now = newer(Asking::Thoroughly).is_some_and(|it| it.epoch > epoch);
     LogOutput::drain();
+    if may_start_now {
+        eprintln!("Starting again by a newer cluster file, after this error: {error:#}");
+        let mut words = std::env::args_os();
+        let mut process = Command::new(std::env::current_exe()?);
+        let process = process.arg0(words.next().unwrap_or_default()).args(words);
+        return Err(process.exec()).context("cannot start again");
+    }
     Err(error)
 }
 

@@ -19,7 +19,8 @@ use crate::{Cause, SetupError};
 const POLL_GAP: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// The cluster file of whichever node answers first.
+/// The cluster file of whichever node answers first. A client that is made from it keeps `addresses`, and calls them
+/// whenever no node can be reached at its own, as behind a load balancer or a forwarded port.
 pub async fn discover(
     addresses: &[Address],
     credentials: Option<&Credentials>,
@@ -53,7 +54,8 @@ pub async fn discover(
     let tries = (0..addresses.len() as NodeId).map(|node| Box::pin(keep_asking(node)));
     let (text, _) =
         select_ok(tries).await.map_err(|it| SetupError::Discovery(it.into_error(false)))?;
-    Ok(ClusterFile::parse(&text, Path::new("the node's cluster file"))?)
+    let found = ClusterFile::parse(&text, Path::new("the node's cluster file"))?;
+    Ok(ClusterFile { seeds: addresses.to_vec(), ..found })
 }
 
 /// A task that asks a node for changes now and then, until this is dropped or its runtime ends.

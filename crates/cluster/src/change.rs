@@ -259,12 +259,17 @@ impl ClusterFile {
                 node = best;
                 hot_load[usize::from(node)] += size;
             }
-            if node != leader || extra_load != before {
+            if (node != leader || extra_load != before) && self.is_at_home(group, node) {
                 pins.push(Lead { group, node, extra_load });
             }
         }
         pins.truncate(limit);
         pins
+    }
+
+    /// A group is pinned only in its home region, which may have been retired.
+    fn is_at_home(&self, group: GroupId, node: NodeId) -> bool {
+        self.nodes[usize::from(node)].region == self.sharding().home_region(group)
     }
 
     /// One group of each slow node counts as that many more, so that placement deals the node fewer.
@@ -275,7 +280,9 @@ impl ClusterFile {
         usual_share: u64,
     ) -> BTreeMap<GroupId, f64> {
         let handicap = |(node, slowness): (NodeId, &f64)| {
-            let leads = |group: &GroupId| topology.placement[*group as usize].wanted[0] == node;
+            let leads = |&group: &GroupId| {
+                topology.placement[group as usize].wanted[0] == node && self.is_at_home(group, node)
+            };
             // A pinned one would stay anyway.
             let pinned = self.pins.iter().rev().map(|pin| pin.group);
             let group = pinned.chain(0..self.groups).find(leads)?;

@@ -49,6 +49,9 @@ pub struct ClusterFile {
     /// If it was fetched from a node, and is on no disk. The caller then has only this certificate, and a token.
     #[serde(skip)]
     pub authority_file: Option<PathBuf>,
+    /// The addresses at which it was asked for. They may be a load balancer's, and the only way in.
+    #[serde(skip)]
+    pub seeds: Vec<Address>,
     pub restored: Option<Restored>,
     #[serde(default)]
     pub settings: Settings,
@@ -156,6 +159,13 @@ pub enum Restores {
     Never,
     /// The host gives a machine a new generation ID each time that it does either.
     Signalled,
+}
+
+impl Settings {
+    /// `None` is never.
+    pub fn heal_after(&self) -> Option<Span> {
+        (self.heal_after_s > 0).then(|| Span::from_secs(self.heal_after_s.into()))
+    }
 }
 
 impl Default for Settings {

@@ -106,13 +106,18 @@ impl ClusterFile {
     /// Fails if this copy has changed anything fixed since `earlier`, which `whose` has. A node with
     /// another tag is another node and no edit: that is how parted files are mended.
     pub fn check_unedited(&self, earlier: &Self, whose: &str) -> Result<()> {
-        let alike = self.nodes.iter().zip(&earlier.nodes).filter(|(now, was)| now.tag == was.tag);
-        let nodes = alike.map(|(now, was)| (&*now.name, now.identity(), was.identity()));
-        let mut facts = [("the cluster", self.shape(), earlier.shape())].into_iter().chain(nodes);
-        match facts.find(|(_, now, was)| now != was) {
+        match self.fixed_difference(earlier) {
             Some((what, now, was)) => Err(self.edited(what, &now, whose, &was)),
             None => Ok(()),
         }
+    }
+
+    /// What it is of, and then what each copy has.
+    pub fn fixed_difference(&self, other: &Self) -> Option<(&str, String, String)> {
+        let alike = self.nodes.iter().zip(&other.nodes).filter(|(now, was)| now.tag == was.tag);
+        let nodes = alike.map(|(now, was)| (&*now.name, now.identity(), was.identity()));
+        let mut facts = [("the cluster", self.shape(), other.shape())].into_iter().chain(nodes);
+        facts.find(|(_, now, was)| now != was)
     }
 
     pub fn edited(&self, what: &str, now: &str, whose: &str, was: &str) -> Error {

@@ -73,13 +73,21 @@ impl HostFile {
         if let Some(found) = read_state(&state)? {
             cluster.extended_by(&found)?;
         }
-        // A successor takes over the folder of a node that it has retired.
-        let is_active = |name: &str| cluster.node(name).map_or(true, |it| it.1.retired.is_none());
+        // A successor takes over the folder of a node that it has retired, once that has stopped. Until then its groups
+        // may need it, and its next start must not be the successor's.
+        let is_needed = |name: &str| {
+            cluster.node(name).map_or(true, |(_, node)| {
+                node.retired.is_none() || is_locked(&cluster.locate(&node.data_dir))
+            })
+        };
         if let Ok(Self { name, .. }) = Self::load(&path)
             && name != self.name
-            && is_active(&name)
+            && is_needed(&name)
         {
-            let problem = format!("it is that of {name}, so give {} another folder", self.name);
+            let problem = format!(
+                "it is that of {name}, which is active or still runs. Invite {} again, and give it another folder with --dir",
+                self.name
+            );
             return Err(Error::Secret { path, problem });
         }
         self.save(&path).map(|()| path)
@@ -105,6 +113,12 @@ impl HostFile {
         let given = ClusterFile::parse(&self.cluster, own_path)?;
         Ok(ClusterFile { path: state.to_owned(), host_file: Some(own_path.to_owned()), ..given })
     }
+}
+
+/// A node that runs has the lock on its data folder.
+fn is_locked(folder: &Path) -> bool {
+    let folder = std::fs::File::open(folder);
+    folder.is_ok_and(|it| matches!(it.try_lock(), Err(std::fs::TryLockError::WouldBlock)))
 }
 
 fn read_state(path: &Path) -> Result<Option<ClusterFile>> {

@@ -107,6 +107,7 @@ impl ClusterFile {
             secrets: secure.then(|| PathBuf::from("secrets")),
             host_file: None,
             authority_file: None,
+            seeds: Vec::new(),
             restored: None,
             settings,
             formats: vec![crate::Upgrade::to_this_release()],

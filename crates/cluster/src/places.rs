@@ -70,14 +70,28 @@ impl ClusterFile {
         self.active_nodes().map(|it| it.1.region).collect()
     }
 
-    /// Those whose separate masters are listed and not needed, until the region has a node again.
+    /// Those whose separate masters are listed and not needed, until the region has a node again. An edit says so, or
+    /// else the revocation of all its nodes, with which earlier releases ended a drain.
     pub fn retired_regions(&self) -> BTreeSet<u16> {
         let edits = self.edits.iter().filter(|it| it.key == RETIRED_REGION);
         let edits = edits.filter_map(|it| Some((it.value.parse().ok()?, it.epoch)));
-        edits
-            .filter(|&(region, epoch)| self.was_drained(region, epoch, u32::MAX))
-            .map(|it| it.0)
-            .collect()
+        let said = edits.filter(|&(region, epoch)| self.was_drained(region, epoch, u32::MAX));
+        let is_revoked = |node: &Node| {
+            node.retired.is_some()
+                && self.revocations.iter().any(|it| it.node.as_ref() == Some(&node.name))
+        };
+        let revoked = self.listed_masters().map(|it| it.region).filter(|&region| {
+            let mut nodes = self.nodes.iter().filter(|it| it.region == region).peekable();
+            nodes.peek().is_some() && nodes.all(is_revoked)
+        });
+        said.map(|it| it.0).chain(revoked).collect()
+    }
+
+    /// Those whose separate masters still count, although their nodes are all retired.
+    pub fn drained_regions(&self) -> BTreeSet<u16> {
+        let listed = BTreeSet::from_iter(self.listed_masters().map(|it| it.region));
+        let left = &listed - &self.retired_regions();
+        left.into_iter().filter(|&it| self.was_drained(it, u32::MAX, u32::MAX)).collect()
     }
 
     /// Whether nodes have joined that region by the last epoch, and all were retired before the first.

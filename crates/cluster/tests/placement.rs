@@ -436,8 +436,7 @@ fn a_cluster_of_one_region_spreads_over_three_and_changes_its_replicas_with_few_
 }
 
 #[test]
-#[should_panic(expected = "outside its home region")]
-fn known_bug_rebalance_fails_once_a_pinned_groups_region_is_retired() {
+fn a_hot_group_is_pinned_although_an_earlier_ones_region_is_retired() {
     let (cluster, mut records) = (cluster(6, 2, 12, 1), vec![100; 12]);
     records[1] = 2_000;
     let pin = cluster.pins_for(&records, &[], 8);
@@ -445,6 +444,10 @@ fn known_bug_rebalance_fails_once_a_pinned_groups_region_is_retired() {
     let retire = pinned.nodes.iter().filter(|it| it.region == 1).map(|it| it.name.clone());
     let drained = pinned.with(&Change { retire: retire.collect(), ..Change::default() }).unwrap();
     records.swap(0, 1);
-    let pin = drained.pins_for(&records, &[], 8);
-    drained.with(&Change { pin, ..Change::default() }).unwrap();
+    for slowness in [[1.0; 3], [1.0, 3.0, 3.0]] {
+        let slowness = Vec::from_iter(slowness.iter().flat_map(|&it| [it; 2]));
+        let pin = drained.pins_for(&records, &slowness, 8);
+        assert!(pin.iter().any(|it| it.group == 0), "{pin:?}");
+        drained.with(&Change { pin, ..Change::default() }).unwrap();
+    }
 }

@@ -161,3 +161,15 @@ fn whoever_passes_on_an_epoch_cannot_redirect_its_new_node() {
         assert!(taken(&base, &forged, &[]).is_none());
     }
 }
+
+#[test]
+#[should_panic(expected = "the relay has redirected it")]
+fn known_bug_a_relay_redirects_a_node_that_an_earlier_release_added() {
+    let (_folder, base) = founded();
+    let mut change = replacing(&base, 2);
+    change.add[0].added_at = None;
+    let mut relayed = voted(&base, &change, &[0, 1]);
+    relayed.nodes[3].api.host = "127.0.0.9".into();
+    let host = taken(&base, &relayed, &[]).map(|it| it.nodes[3].api.host.clone());
+    assert_ne!(host.as_deref(), Some("127.0.0.9"), "the relay has redirected it");
+}

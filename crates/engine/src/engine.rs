@@ -333,6 +333,11 @@ impl<D: Disk> Engine<D> {
                 self.take_frame(from, &frame, false)
             }
             Input::Revoked(tokens) => self.front.revoke(tokens),
+            Input::Settings { commit_wait, heal_after, trusts_disks } => {
+                let config = &mut lane.turn.config;
+                config.commit_wait = commit_wait;
+                config.limits = Limits { heal_after, trusts_disks, ..config.limits };
+            }
             Input::Persisted { batch } => self.groups.persisted(lane, batch),
             Input::Fetched { group, book } => self.groups.fetched(lane, group, book),
             Input::Topology(topology) if topology.epoch > lane.turn.config.topology.epoch => {

@@ -5,6 +5,7 @@
 extern crate meridian_stderr;
 
 mod chaos;
+mod check;
 mod demo;
 pub mod disk;
 mod fleet;
@@ -23,8 +24,10 @@ mod traffic;
 mod waits;
 
 pub use chaos::{ChaosReport, chaos};
+pub use check::wait_for_successors;
 pub use demo::demo;
 pub use fleet::{Fleet, PATIENCE};
+pub use masters::{lack_of_quorum, serves};
 pub use network::LinkFault;
 pub use ports::Ports;
 pub use process::{Lifetime, Process, running, spawn, take_the_programs_name};

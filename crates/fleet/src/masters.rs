@@ -2,12 +2,35 @@
 
 use std::collections::BTreeMap;
 
-use meridian_cluster::{Master, Tolerance};
+use meridian_cluster::{ClusterFile, Master, Tolerance};
 use meridian_model::NodeId;
 use meridian_timekeeper::cluster::{ask_masters, counts_the_same};
 use meridian_timekeeper::{MasterStatus, Stage};
 
 use crate::{Goal, Survey};
+
+pub fn serves(answer: Option<&MasterStatus>) -> bool {
+    answer.is_some_and(|it| it.stage == Stage::Serving)
+}
+
+/// The regions whose nodes have no time, or will have none once their samples have run out.
+pub fn lack_of_quorum(cluster: &ClusterFile, serves: impl Fn(&str) -> bool) -> Option<String> {
+    let lacking = cluster.active_regions().into_iter().filter_map(|region| {
+        let asked = Vec::from_iter(cluster.masters_to_ask(region).map(|it| it.name.as_str()));
+        let (serving, missing): (Vec<&str>, Vec<_>) =
+            asked.iter().partition(|it| serves(it));
+        let quorum = cluster.time_quorum(region);
+        (serving.len() < quorum).then(|| {
+            format!(
+                "Only {} masters of region {region} serve, and its nodes need {quorum}. See why not {}, and \
+                 the runbook under \"Masters wait\".",
+                serving.len(),
+                missing.join(", ")
+            )
+        })
+    });
+    lacking.reduce(|all, next| all + "\n" + &next)
+}
 
 impl Survey<'_> {
     /// By its own answer, or else by the nodes' word, since this host may not reach masters that they do.

@@ -7,19 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use meridian_client::{Cause, Courier, Role};
-use meridian_cluster::{Change, ClusterFile, Error, Followers, Node, TOKEN_VARIABLE, Verifier};
+use meridian_cluster::{Change, ClusterFile, Error, Followers, TOKEN_VARIABLE, Verifier};
 use meridian_model::NodeId;
 use tokio::time::sleep;
 
 use crate::propose::Proposer;
 use crate::{Quorum, Surveyor, block_on};
 
-const FETCH_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const FETCH_WAIT: Duration = Duration::from_secs(2);
 /// It takes two syncs, on a disk that may be busy.
 const OFFER_WAIT: Duration = Duration::from_secs(10);
 const OFFER_PAUSE: Duration = Duration::from_millis(100);
@@ -178,9 +178,7 @@ impl Canvass {
             if let Some(secrets) = base.secrets().filter(|_| !ours.add.is_empty()) {
                 secrets.check_authority()?;
             }
-            base.check_room_for(&ours)?;
-            let wanted = base.with(&ours)?;
-            self.check_keeps_majority(&base, &ours, &wanted)?;
+            let wanted = self.check(&base, &ours)?;
             let courier = Courier::new(&base, Role::Operator, OFFER_WAIT)?;
             let proposer = Proposer { base: &base, courier: &courier, quorum };
             let (next, other) = match proposer.choose(&ours, self)? {
@@ -213,36 +211,6 @@ impl Canvass {
             }
             base = next;
         }
-    }
-
-    /// Any epoch gives new nodes their full votes. If they have not started, that can block every later change.
-    /// So one that can wait for them does.
-    fn check_keeps_majority(
-        &self,
-        base: &ClusterFile,
-        change: &Change,
-        next: &ClusterFile,
-    ) -> Result<()> {
-        let is_unstarted = |&(id, node): &(NodeId, &Node)| {
-            base.epoch > 0 && node.joined == base.epoch && !self.has_answered(id)
-        };
-        let unstarted =
-            Vec::from_iter(base.active_nodes().filter(is_unstarted).map(|it| &*it.1.name));
-        let can_wait = change.add.is_empty()
-            && change.retire.iter().all(|it| unstarted.contains(&it.as_str()))
-            && next.active_nodes().any(|it| is_unstarted(&it))
-            && next.write_offs == base.write_offs
-            && next.revoked_tokens() == base.revoked_tokens();
-        let [before, after] =
-            [base, next].map(|it| it.electorate().has_majority(|node| self.has_answered(node)));
-        ensure!(
-            after || !before || !can_wait,
-            "after this change the new nodes have their full votes, and no further one would get a majority \
-             without {}. Start or drain those first, all in one command: `meridian drain {}`. Nothing was changed",
-            unstarted.join(", "),
-            unstarted.join(" ")
-        );
-        Ok(())
     }
 
     /// Returns the names of the nodes of `base` that did not take `next`. It fails if some run, and none took it.

@@ -40,24 +40,32 @@ impl Survey<'_> {
         })
     }
 
-    /// Every voter must know that the others were dropped, or its next start would wait for them.
+    /// A voter's next start must not wait for those that are gone. So it must know that they were dropped, unless the
+    /// group is even, and a start can leave so many unheard. Such a group drops none without a stand-in.
     fn is_whole_without(&self, group: GroupId, gone: &[NodeId]) -> bool {
         let wanted = &self.topology.placement[group as usize].wanted;
         if !wanted.iter().any(|node| gone.contains(node)) {
             return self.group_reached(group, Goal::Whole);
         }
         let Some((_, leader)) = self.leader(group) else { return false };
+        let is_gone = |&node: &u32| gone.contains(&(node as NodeId));
+        let (absent, present): (Vec<u32>, Vec<u32>) =
+            leader.voters.iter().partition(|it| is_gone(it));
+        let is_outdated = leader.logged_count.is_some_and(|it| it as usize != wanted.len());
+        let quorums = self.cluster.quorums().outdated_if(is_outdated);
         let is_in_step = |&node: &u32| {
             self.replica(node as NodeId, group).is_some_and(|it| {
                 matches!(it.role(), Role::Follower | Role::Leader)
                     && (it.term, &it.voters) == (leader.term, &leader.voters)
                     && it.learners.is_empty()
-                    && it.unheard_voters.is_empty()
+                    && it.unheard_voters.iter().all(is_gone)
                     && !(it.stalled || it.disputed)
             })
         };
         self.group_reached(group, Goal::Led)
-            && leader.voters.iter().all(is_in_step)
+            && absent.len() <= quorums.unheard_max(leader.voters.len())
+            && quorums.is_quorum(present.len(), leader.voters.len())
+            && present.iter().all(is_in_step)
             && wanted.iter().all(|&it| gone.contains(&it) || leader.voters.contains(&it.into()))
     }
 }

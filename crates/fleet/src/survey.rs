@@ -136,7 +136,7 @@ impl Surveyor {
         self.wait(goal, &[], patience, |survey| survey.shortfall(goal), watch)
     }
 
-    /// Surveys until the groups have dropped the nodes that are `gone`, and are otherwise whole.
+    /// Surveys until the groups can do without the nodes that are `gone`, and are otherwise whole.
     /// An operator stops a node on this word, so no voters may need a third node to reach each other.
     pub fn wait_for_whole_without(&self, gone: &[NodeId], patience: Duration) -> Result<()> {
         let shortfall = |survey: &Survey| {
@@ -260,11 +260,18 @@ impl Survey<'_> {
             && self.replicas(replica.group).any(|it| it.1.applied_index > replica.last_index)
     }
 
+    /// A leader may commit, and yet have nothing to commit, since no node can stamp a request.
+    fn is_any_serving(&self) -> bool {
+        self.nodes.iter().flatten().any(|it| it.serving)
+    }
+
     /// Those that take no transfers, for whatever reason.
     pub fn stopped_groups(&self) -> Vec<GroupId> {
         let is_read_only = |group| self.leader(group).is_some_and(|it| it.1.is_read_only());
-        let is_stopped =
-            |&group: &GroupId| !self.group_reached(group, Goal::Led) || is_read_only(group);
+        let is_any_serving = self.is_any_serving();
+        let is_stopped = |&group: &GroupId| {
+            !is_any_serving || !self.group_reached(group, Goal::Led) || is_read_only(group)
+        };
         (0..self.cluster.groups).filter(is_stopped).collect()
     }
 
@@ -387,7 +394,7 @@ impl Survey<'_> {
 
     /// The first thing that stands between the cluster and `goal`, in words.
     pub fn shortfall(&self, goal: Goal) -> Option<String> {
-        self.node_trouble(goal, &[]).filter(|_| goal >= Goal::Serving).or_else(|| {
+        let groups = || {
             let short = self.groups_short_of(goal);
             let lack = match goal {
                 Goal::Led | Goal::Serving => "have no leader that can commit",
@@ -405,7 +412,12 @@ impl Survey<'_> {
                 short.len(),
                 self.cluster.groups
             ))
-        })
+        };
+        let nodes = self.node_trouble(goal, &[]);
+        match goal >= Goal::Serving {
+            true => nodes.or_else(groups),
+            false => groups().or(nodes.filter(|_| !self.is_any_serving())),
+        }
     }
 
     /// The nodes whose replica of `group` was damaged and is not yet repaired, and what was wrong.

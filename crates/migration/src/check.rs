@@ -35,6 +35,12 @@ pub fn check(ours: &ClusterFile) -> Result<Readiness> {
     if obstacles.is_empty() {
         obstacles.extend(canvass.check_none_parted().err().map(|it| format!("{it:#}.")));
     }
+    for region in survey.cluster.drained_regions() {
+        obstacles.push(format!(
+            "Region {region} is drained, but {RELEASE} would wait for its time masters. Run `meridian cert revoke` \
+             for its nodes, or remove those masters from every host's cluster file."
+        ));
+    }
     let mut left_behind = Vec::new();
     for (id, Node { name, .. }) in survey.needed_nodes() {
         match &survey.nodes[usize::from(id)] {

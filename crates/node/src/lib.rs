@@ -11,6 +11,7 @@
 //! A node that is told to stop hands over its leads, and then ends as in a crash, which must be safe.
 
 mod archive;
+mod before_start;
 mod commands;
 mod copied;
 mod crew;
@@ -63,6 +64,7 @@ pub mod policy {
 }
 
 pub use archive::ArchiveOptions;
+pub use before_start::{Asking, fetch_newer_file};
 pub use crew::thread_turns_lanes;
 pub use folder::{RESTORING, label};
 pub use log_output::LogOutput;
@@ -98,7 +100,7 @@ struct Node {
     /// The data folder that it was started on.
     folder: std::path::PathBuf,
     /// The newest cluster file that it follows.
-    cluster: ArcSwap<ClusterFile>,
+    cluster: Arc<ArcSwap<ClusterFile>>,
     newest_file: Arc<newest_file::Keeper>,
     /// Why it does not follow the cluster file that is on its host.
     file_trouble: parking_lot::Mutex<Option<String>>,

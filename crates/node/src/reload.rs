@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use meridian_cluster::{Change, ClusterFile, Vote};
+use meridian_cluster::{Change, ClusterFile, Settings, Vote};
 use meridian_engine::Input;
 use meridian_model::NodeId;
 use tokio::task::spawn_blocking;
@@ -214,6 +214,10 @@ impl Node {
         }
     }
 
+    pub(crate) fn trusts_disks(&self, settings: &Settings) -> bool {
+        settings.trust_disks && !self.has_moved
+    }
+
     fn follow_found(&self, found: ClusterFile) -> meridian_cluster::Result<()> {
         let newest = found.extended_by(&self.cluster.load())?;
         self.follow(crate::newest_file::put_back(&found, newest))
@@ -236,9 +240,15 @@ impl Node {
         let topology = Arc::new(next.topology());
         // Before the engines, so that nothing they send by it reaches a node that contradicts it.
         self.transport.file_versions.follow(next.roster());
+        let Settings { commit_wait, .. } = next.settings;
+        let (heal_after, trusts_disks) =
+            (next.settings.heal_after(), self.trusts_disks(&next.settings));
         for lane in 0..self.lanes.count() {
+            // First, since a replica goes by `trusts_disks` as soon as it has the newest epoch.
+            self.lanes.tell(lane, Input::Settings { commit_wait, heal_after, trusts_disks });
             self.lanes.tell(lane, Input::Topology(topology.clone()));
         }
+        self.lanes.topology.store(topology);
         // The transport last, so that no engine gets a frame from a node it has not heard of.
         self.transport.set_peers(peers(&next, self.id, self.options.direct_peers));
         self.lanes.period.set_beat(beat(&next, self.options.direct_peers));

@@ -125,18 +125,23 @@ pub fn run(
         tracing::warn!(descriptors, places.api, "the limit on open files allows fewer connections");
     }
     let ports = Ports::new(places, budget.token_bytes);
+    let followed = Arc::new(ArcSwap::from_pointee(cluster.clone()));
     let transport = Transport::start(
         peers_thread,
         (peer, ports.peer.clone()),
         Credentials::new(&cluster.id, id, peer_tls),
         (reload::peers(&cluster, id, options.direct_peers), cluster.roster()),
         period,
-        Inbound { lanes: lanes.clone(), store: store.clone(), time: time.detours().clone() },
+        Inbound {
+            lanes: lanes.clone(),
+            store: store.clone(),
+            time: time.detours().clone(),
+        },
     )?;
     let carrier = transport.clone();
     time.detours().carry_by(move |node, frame| carrier.send_time(node, frame));
     tracing::info!(name, api = %entry.api, http = %entry.http, replicas = stored.len(), "started");
-    let cluster = ArcSwap::from_pointee(cluster);
+    let cluster = followed;
     let (newest_file, unused) =
         (Keeper::start(folder.clone())?, cluster.load().invitations_path(id));
     newest_file.keep(cluster.load_full());
@@ -249,9 +254,8 @@ fn start_lanes(
             commit_wait: settings.commit_wait,
             limits: Limits {
                 wallets: node.wallets_max,
-                heal_after: (settings.heal_after_s > 0)
-                    .then(|| meridian_time::Span::from_secs(settings.heal_after_s.into())),
-                trusts_disks: settings.trust_disks && !node.has_moved,
+                heal_after: settings.heal_after(),
+                trusts_disks: node.trusts_disks(&settings),
                 is_for_tests: node.options.skip.is_some(),
                 ..limits
             },

@@ -11,7 +11,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use meridian_api::{failure_of, pb};
 use meridian_client::Item;
-use meridian_cluster::{API_SERVER_NAME, ApiVerifier, ClusterFile, Role};
+use meridian_cluster::{API_SERVER_NAME, Address, ApiVerifier, ClusterFile, Role};
 use meridian_history::Answer;
 use meridian_model::{Failure, Invalid, Outcome, Refusal};
 use meridian_time::Timestamp;
@@ -29,6 +29,8 @@ use super::recorder::Sent;
 /// After this a try is given up, and its node with it.
 const PATIENCE: Duration = Duration::from_secs(2);
 const BACKOFF_FIRST: Duration = Duration::from_millis(10);
+/// If none of so many can be reached, the callers go through the addresses that were given.
+const NODES_TRIED: usize = 8;
 /// A flag, and the length of the message that follows.
 const PREFIX_BYTES: usize = 5;
 
@@ -69,7 +71,11 @@ impl Dialer {
             tls = Some(Arc::new(config).into());
         }
         let near = cluster.active_nodes().filter(|(_, it)| region.is_none_or(|r| it.region == r));
-        let addresses = near.map(|(_, node)| node.api.to_string()).collect();
+        let mut addresses = Vec::from_iter(near.map(|(_, node)| &node.api));
+        if !cluster.seeds.is_empty() && !addresses.iter().take(NODES_TRIED).any(|it| is_open(it)) {
+            addresses = cluster.seeds.iter().collect();
+        }
+        let addresses = addresses.iter().map(ToString::to_string).collect();
         Ok(Self { addresses, tls, headers: headers.into(), deadline })
     }
 
@@ -85,6 +91,11 @@ impl Dialer {
             None => Channel::new(socket, headers),
         })
     }
+}
+
+fn is_open(address: &Address) -> bool {
+    let connect = |it| std::net::TcpStream::connect_timeout(&it, PATIENCE / 4).is_ok();
+    address.resolve().is_ok_and(connect)
 }
 
 /// Why a try has no answer.

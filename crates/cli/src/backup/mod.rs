@@ -15,14 +15,13 @@ use meridian_backup::{
     Catalog, Error, Key, Location, Reader, Repository, Series, SeriesId, Sums, Writer,
 };
 use meridian_client::{Client, Options, Role};
-use meridian_cluster::ClusterFile;
 use meridian_time::{Span, Timestamp};
 use rustix::fs::Mode;
 use serde_json::json;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::common::{Output, Usage, duration, table};
+use crate::common::{ClusterArg, Output, Usage, duration, table};
 use crate::ledger::times::{self, Moment, date};
 use crate::operate::local::told_to_end;
 use source::Cluster;
@@ -44,8 +43,12 @@ pub struct Args {
     #[command(subcommand)]
     command: Option<Command>,
     /// The cluster file. Credentials are read from the folder that it names, or from MERIDIAN_TOKEN.
+    /// Some nodes' addresses will do in its place, as HOST:PORT,HOST:PORT.
     #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE", required = true)]
     cluster: Option<PathBuf>,
+    /// The cluster's ca.pem, if --cluster is an address.
+    #[arg(long, env = "MERIDIAN_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
     /// Where the backup is kept. Only what it lacks is copied.
     #[arg(long, value_name = "URL", required = true)]
     to: Option<String>,
@@ -200,7 +203,7 @@ pub fn run(mut args: Args) -> Result<()> {
 
 fn back_up(args: Args) -> Result<()> {
     let (cluster, url) = args.cluster.zip(args.to).expect("both are required");
-    let (cluster, repository) = (ClusterFile::load(cluster)?, args.key.open(&url)?);
+    let (cluster, repository) = (ClusterArg { cluster, ca: args.ca }.load()?, args.key.open(&url)?);
     let report = |at: Timestamp| {
         let text = format!("can be restored up to {} ({at})", date(at));
         args.output.print(&json!({ "ts": at.as_nanos(), "time": date(at).to_string() }), |_| text)

@@ -150,7 +150,7 @@ impl Session {
             ..Options::default()
         };
         match Client::new(&cluster, options) {
-            Ok(client) => Ok((client.with_seeds(&self.cluster.addresses()), cluster)),
+            Ok(client) => Ok((client, cluster)),
             Err(error @ SetupError::Region(_)) => Err(Usage(error.to_string()).into()),
             Err(error) => Err(error.into()),
         }

@@ -126,6 +126,30 @@ pub fn revoke_drained(cluster: &ClusterFile, done: &[String], mut rest: Vec<Stri
     }
 }
 
+/// A certificate names its node's host, which callers over HTTPS check. It is renewed only by the authority that has
+/// signed it, since the nodes may not trust a newer one yet.
+pub fn renew_if_moved(cluster: &ClusterFile, name: &str) -> Result<()> {
+    let (Some(secrets), Ok((id, node))) = (cluster.secrets(), cluster.node(name)) else {
+        return Ok(());
+    };
+    if cluster.is_node_revoked(id) || !secrets.is_for_another_host(node) {
+        return Ok(());
+    }
+    let host = &node.api.host;
+    if secrets
+        .check_authority()
+        .is_ok_and(|it| secrets.trust(name).is_ok_and(|own| own.issuer == Some(it)))
+    {
+        secrets.certify(cluster, id)?;
+        eprintln!(
+            "Made {name}.crt and {name}.key for {host}. `meridian invite {name}` takes them there."
+        );
+    } else {
+        eprintln!("{name}.crt does not name {host}, so HTTPS fails there until it is renewed.");
+    }
+    Ok(())
+}
+
 fn revocation_of(nodes: &[String]) -> Change {
     Change { revoke: nodes.iter().map(|it| Revocation::of_node(it)).collect(), ..Change::default() }
 }

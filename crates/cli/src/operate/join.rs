@@ -96,6 +96,7 @@ impl Invitation {
 pub fn invite(args: InviteArgs) -> Result<()> {
     let cluster = args.cluster.load()?;
     if let Some(path) = args.to {
+        super::cert::renew_if_moved(&cluster, &args.name)?;
         let host = HostFile::of(&cluster, &args.name)?;
         if path == Path::new("-") {
             let text = |_: &()| host.to_text().expose().clone();
@@ -104,6 +105,7 @@ pub fn invite(args: InviteArgs) -> Result<()> {
         return Ok(host.save(&path)?);
     }
     let canvass = Canvass::of(&cluster)?.catch_up()?;
+    super::cert::renew_if_moved(&canvass.newest, &args.name)?;
     let invitation = Invitation::make(&canvass.newest, &args.name, &canvass)?;
     Ok(args.output.print_whole(&json!(invitation), |_| invitation.advice())?)
 }

@@ -1,12 +1,9 @@
 //! What `status`, `clock`, `drain` and `replace` say of the time masters.
 
 use meridian_cluster::{Change, ClusterFile, Master};
+pub use meridian_fleet::{lack_of_quorum, serves};
 use meridian_time::Span;
-use meridian_timekeeper::{MasterStatus, Stage};
-
-pub fn serves(answer: Option<&MasterStatus>) -> bool {
-    answer.is_some_and(|it| it.stage == Stage::Serving)
-}
+use meridian_timekeeper::MasterStatus;
 
 pub fn state(cluster: &ClusterFile, answer: Option<&MasterStatus>) -> String {
     match answer {
@@ -34,25 +31,6 @@ pub fn remind_of_separate_masters(cluster: &ClusterFile) {
     }
 }
 
-/// The regions whose nodes have no time, or will have none once their samples have run out.
-pub fn lack_of_quorum(cluster: &ClusterFile, serves: impl Fn(&str) -> bool) -> Option<String> {
-    let lacking = cluster.active_regions().into_iter().filter_map(|region| {
-        let asked = Vec::from_iter(cluster.masters_to_ask(region).map(|it| it.name.as_str()));
-        let (serving, missing): (Vec<&str>, Vec<_>) =
-            asked.iter().partition(|it| serves(it));
-        let quorum = cluster.time_quorum(region);
-        (serving.len() < quorum).then(|| {
-            format!(
-                "Only {} masters of region {region} serve, and its nodes need {quorum}. See why not {}, and \
-                 the runbook under \"Masters wait\".",
-                serving.len(),
-                missing.join(", ")
-            )
-        })
-    });
-    lacking.reduce(|all, next| all + "\n" + &next)
-}
-
 /// If the masters in the nodes are not where they should be.
 pub fn advise_a_move(cluster: &ClusterFile) -> Option<String> {
     let is_due = cluster.masters.iter().any(|it| it.is_in_node)
@@ -76,10 +54,7 @@ pub fn describe_offset(offset: Span) -> Option<String> {
 
 /// Whether it is a separate master that still counts, although its region's nodes are all retired.
 pub fn is_of_a_drained_region(cluster: &ClusterFile, master: &Master) -> bool {
-    !master.is_in_node
-        && cluster.nodes.iter().any(|it| it.region == master.region)
-        && !cluster.active_regions().contains(&master.region)
-        && !cluster.retired_regions().contains(&master.region)
+    !master.is_in_node && cluster.drained_regions().contains(&master.region)
 }
 
 /// The masters whose machines or regions have no active node left but had one of `retired`, which an operator may take

@@ -8,7 +8,6 @@ use anyhow::{Result, bail, ensure};
 use meridian_cluster::{Change, ClusterFile, Edit, Master, RETIRED_REGION};
 use meridian_fleet::{Canvass, Fleet, Goal, Lifetime, PATIENCE, Quorum, Surveyor, running};
 use meridian_model::NodeId;
-use meridian_timekeeper::Stage;
 use meridian_timekeeper::cluster::ask_masters;
 use serde_json::json;
 
@@ -156,27 +155,12 @@ fn give_up_learners(
     Ok(unfit)
 }
 
-/// For a change that the masters take at once, such as of `liars`.
-pub fn check_keeps_the_time(file: &ClusterFile, next: &ClusterFile) -> Result<()> {
-    if file.active_regions().into_iter().all(|it| next.time_quorum(it) <= file.time_quorum(it)) {
-        return Ok(());
-    }
-    let answers = ask_masters(file)?;
-    let serves = |name: &str| masters::serves(answers.get(name));
-    match masters::lack_of_quorum(next, serves) {
-        Some(lack) if masters::lack_of_quorum(file, serves).is_none() => {
-            bail!("that would stop the time, so it was not set. {lack}")
-        }
-        _ => Ok(()),
-    }
-}
-
 /// The others would wait for those after a power cut. If all that stay run from our copy of the file, the rest are deleted
 /// from it. Otherwise an epoch has the nodes tell them, since separate masters take none.
 fn retire_masters_of_drained_regions(file: ClusterFile) -> Result<ClusterFile> {
     let (old, staying): (Vec<_>, Vec<_>) =
         file.masters.iter().partition(|it| masters::is_of_a_drained_region(&file, it));
-    if old.is_empty() || Surveyor::new(&file)?.survey().shortfall(Goal::Settled).is_some() {
+    if old.is_empty() || !Surveyor::new(&file)?.survey().has_left(&file.drained_regions()) {
         return Ok(file);
     }
     let here = running(&file.path);
@@ -195,27 +179,6 @@ fn retire_masters_of_drained_regions(file: ClusterFile) -> Result<ClusterFile> {
         next.masters.retain(|it| !masters::is_of_a_drained_region(current, it));
         Ok(next)
     })?)
-}
-
-/// The others may have restarted the time without a retired region's masters, so those must have given up theirs.
-pub fn check_return_of_regions(file: &ClusterFile, change: &Change) -> Result<()> {
-    let mut regions = file.retired_regions();
-    regions.retain(|&region| change.add.iter().any(|it| it.region == region));
-    if regions.is_empty() {
-        return Ok(());
-    }
-    let answers = ask_masters(file)?;
-    for master in file.masters.iter().filter(|it| regions.contains(&it.region)) {
-        let answer = answers.get(&*master.name);
-        ensure!(
-            answer.is_some_and(|it| it.stage == Stage::Retired),
-            "region {} cannot return yet. Its master {} must first hear from the others that it is retired, but it {}",
-            master.region,
-            master.name,
-            masters::state(file, answer)
-        );
-    }
-    Ok(())
 }
 
 /// Its masters all stop at once, and its nodes need the time until then.

@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use meridian_cluster::{Change, ClusterFile, Edit, LOOPBACK, Node, REPLICAS};
-use meridian_fleet::{Canvass, Fleet, Goal, Lifetime, Quorum, Survey, Surveyor};
+use meridian_fleet::{
+    Canvass, Fleet, Goal, Lifetime, Quorum, Survey, Surveyor, wait_for_successors,
+};
 use serde_json::json;
 
-use super::guards::{check_room, check_successors, wait_for_successors};
 use super::join::Invitation;
 use super::masters;
 use crate::common::{ClusterArg, Output, Usage};
@@ -185,20 +186,8 @@ impl Follow {
     pub fn carry_out(&self, canvass: &Canvass, change: Change) -> Result<()> {
         let later = wait_for_successors(canvass, &change)?;
         let canvass = later.as_ref().unwrap_or(canvass);
-        let surveyor = Surveyor::new(&canvass.newest)?;
-        let before = surveyor.survey();
-        check_room(&before, &change)?;
-        super::move_masters::check_return_of_regions(&canvass.newest, &change)?;
-        let checked = |base: &ClusterFile| {
-            // Another command came first, and two changes that are each safe may not be so together.
-            if base.epoch != canvass.newest.epoch {
-                check_successors(&Canvass::of(base)?, base, &base.with(&change)?)?;
-                check_room(&Surveyor::new(base)?.survey(), &change)?;
-            }
-            Ok(change.tagged())
-        };
         let quorum = if self.without_majority { Quorum::ThoseThatAnswer } else { Quorum::Majority };
-        let (mut cluster, missed) = canvass.publish_for(checked, quorum)?;
+        let (mut cluster, missed) = canvass.publish_by(&change, quorum)?;
         let added: Vec<_> = change.add.iter().map(|node| node.name.as_str()).collect();
         eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
         cluster.outgrown().inspect(|warning| eprintln!("{warning}"));

@@ -7,13 +7,14 @@ use meridian_cluster::{Change, Edit, REPLICAS};
 use meridian_fleet::{Canvass, Survey};
 use serde_json::json;
 
-use super::move_masters::{check_keeps_the_time, move_in_steps, start_masters_for};
+use super::move_masters::{move_in_steps, start_masters_for};
 use crate::common::{ClusterArg, Output, Usage};
 
 const KEYS: &str = "\
-Nodes follow these at once: liars, clock_poll_ms, time_floor_s, NAME.follows (an NTP server), and where the others are.
-These count from a node's next start: commit_wait, heal_after_s, restores, trust_disks, and where it listens itself,
-which is NAME.host and NAME.port (its first). NAME.zone moves masters and replicas: follow that with `status --wait settled`.";
+Nodes follow these at once: liars, clock_poll_ms, time_floor_s, commit_wait, heal_after_s, trust_disks,
+NAME.follows (an NTP server), and where the others are.
+These count from a node's next start: restores, and where it listens itself, which is NAME.host and NAME.port (its first).
+NAME.zone moves masters and replicas: follow that with `status --wait settled`.";
 
 #[derive(clap::Args)]
 #[command(after_help = KEYS)]
@@ -30,7 +31,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     ensure!(
         args.edits.iter().all(|it| it.key != REPLICAS),
-        Usage("run `meridian replicas N`, which checks that they fit".into())
+        Usage("run `meridian replicas N`, which follows the move".into())
     );
     let mut canvass = Canvass::of(&args.cluster.load()?)?.catch_up()?;
     let mut cluster = canvass.newest.clone();
@@ -41,14 +42,14 @@ pub fn run(args: Args) -> Result<()> {
             canvass = Canvass::of(&start_masters_for(&cluster, liars)?)?;
         }
         let change = Change { edits: args.edits, ..Change::default() };
-        let next = canvass.newest.with(&change)?;
-        check_keeps_the_time(&canvass.newest, &next)?;
-        super::moved_addresses::check(&canvass, &next)?;
         let missed;
         (cluster, missed) = canvass.publish(&change)?;
         eprintln!("Epoch {} {}.", cluster.epoch, change.describe());
         if !missed.is_empty() {
             eprintln!("{} did not take it, and will fetch it from a peer.", missed.join(", "));
+        }
+        for name in change.edits.iter().filter_map(|it| it.key.strip_suffix(".host")) {
+            super::cert::renew_if_moved(&cluster, name)?;
         }
         super::masters::remind_of_separate_masters(&cluster);
         if liars.is_some() || change.edits.iter().any(Edit::moves_replicas) {

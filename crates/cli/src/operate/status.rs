@@ -29,7 +29,7 @@ pub struct Args {
     /// How long to wait.
     #[arg(long, default_value_t = 120, requires = "wait")]
     timeout_s: u32,
-    /// With `--wait whole`: nodes that are down, and that the groups must have dropped.
+    /// With `--wait whole`: nodes that are down, and that no restart may have to wait for.
     #[arg(long, value_name = "NODES", value_delimiter = ',', requires = "wait")]
     without: Vec<String>,
     /// Also show every replica of every group.
@@ -146,6 +146,10 @@ struct MasterReport {
     pid: Option<u32>,
     address: String,
     serving: bool,
+    /// With its region, so that nothing needs it.
+    retired: bool,
+    /// It answers, and has a source that it does not hear.
+    lacks_source: bool,
     /// What it says of itself, such as what it waits for.
     state: String,
     /// How far its time is ahead of its source's, if it answers.
@@ -268,6 +272,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         let answers = scope.spawn(|| ask_masters(cluster));
         anyhow::Ok((ask_protections(cluster)?, answers.join().expect("it does not panic")?))
     })?;
+    let retired_regions = cluster.retired_regions();
     let protection_of = |name: &str| protections.get(name).map(|it| it.name().to_owned());
     let masters = cluster.masters.iter().map(|master| {
         let opinions = survey.nodes.iter().flatten().flat_map(|node| &node.masters);
@@ -275,6 +280,8 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         let answer = answers.get(master.name.as_str());
         MasterReport {
             serving: masters::serves(answer),
+            retired: retired_regions.contains(&master.region),
+            lacks_source: cluster.has_time_sources() && answer.is_some_and(|it| !it.has_source),
             state: masters::state(cluster, answer),
             booked_offset_ns: answer.map(|it| it.offset.as_nanos()),
             name: master.name.clone(),
@@ -445,11 +452,27 @@ fn render(report: &Report) -> String {
             format!("Every group is whole. Sick or full nodes have left {lent} to other leaders.")
         }
     };
-    let disks = report.nodes.iter().filter_map(|it| Some((&it.name, it.disk_trouble.as_ref()?)));
-    let mut settled =
-        disks.fold(settled, |text, (name, trouble)| format!("{text} But {name} {trouble}."));
-    if report.nodes.iter().any(|it| !it.detours.is_empty()) {
-        settled += " But a link is cut.";
-    }
+    let settled = reservations(report).fold(settled, |text, it| format!("{text} But {it}."));
     text + report.shut_out.as_ref().or(report.trouble.as_ref()).unwrap_or(&settled)
+}
+
+/// What is amiss although every group is whole.
+fn reservations(report: &Report) -> impl Iterator<Item = String> {
+    let nodes = report.nodes.iter();
+    let disks =
+        nodes.clone().filter_map(|it| Some(format!("{} {}", it.name, it.disk_trouble.as_ref()?)));
+    let masters = report.masters.iter().filter(|it| !it.retired);
+    let others = [
+        (nodes.clone().any(|it| !it.detours.is_empty()), "a link is cut"),
+        (nodes.clone().any(|it| it.archive_failure.is_some()), "the archive fails"),
+        (
+            nodes.clone().any(|it| it.cluster_file_trouble.is_some()),
+            "a node ignores its cluster file",
+        ),
+        (report.settings_differ.is_some(), "the nodes' settings differ"),
+        (masters.clone().any(|it| !it.serving), "a time master does not serve"),
+        (masters.clone().any(|it| it.lacks_source), "a time master does not hear its source"),
+        (report.references.iter().any(|it| !it.active), "a reference does not answer"),
+    ];
+    disks.chain(others.into_iter().filter(|it| it.0).map(|it| it.1.to_owned()))
 }

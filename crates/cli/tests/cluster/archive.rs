@@ -208,3 +208,16 @@ fn a_lost_object_is_mended_with_no_replica_out_of_service() {
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     assert_eq!(pay(&cluster), outcome);
 }
+
+#[test]
+#[should_panic(expected = "all is called well")]
+fn known_bug_status_is_slow_to_notice_that_the_archive_is_gone() {
+    let said = {
+        let (mut cluster, _) = paid();
+        archive_all(&mut cluster);
+        cluster.fleet.wait_for(Goal::Settled).unwrap();
+        fs::rename(cluster.folder().join("store"), cluster.folder().join("away")).unwrap();
+        cluster.run("status").said()
+    };
+    assert!(said.contains("archive"), "all is called well: {said}");
+}

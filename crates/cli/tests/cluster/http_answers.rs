@@ -158,8 +158,7 @@ fn a_partition_without_groups_has_no_watermark_ahead_of_true_time() {
 }
 
 #[test]
-#[should_panic(expected = "it was started after its deadline")]
-fn known_bug_a_paused_node_starts_a_request_that_expired_in_its_socket() {
+fn a_paused_node_starts_no_request_that_expired_in_its_socket() {
     let started = {
         let cluster = Cluster::start();
         cluster.open(2, 100);

@@ -194,10 +194,7 @@ fn set_moves_no_address_that_a_quorum_needs() {
 }
 
 #[test]
-#[should_panic(expected = "its certificate is for its old host")]
-fn known_bug_a_moved_node_keeps_the_certificate_of_its_old_host() {
-    /// What curl exits with if it cannot verify the certificate.
-    const UNVERIFIED: i32 = 60;
+fn a_moved_node_gets_a_certificate_for_its_new_host() {
     let mut site = Site::by_the_manual();
     site.kill("node2");
     site.operate("set node2.host=127.2.0.22").succeeds();
@@ -206,21 +203,19 @@ fn known_bug_a_moved_node_keeps_the_certificate_of_its_old_host() {
     site.start("node2", &format!("join {address} {token} --dir 127.2.0.12"));
     site.wait_for(Goal::Whole);
     let api = &site.file("prod").nodes[2].api;
-    let asked = site.shell(&format!("curl --cacert prod/secrets/ca.pem https://{api}/v1/now"));
-    assert_ne!(asked.0.status.code(), Some(UNVERIFIED), "its certificate is for its old host");
+    site.shell(&format!("curl --noproxy '*' --cacert prod/secrets/ca.pem https://{api}/v1/now"))
+        .succeeds();
 }
 
 #[test]
-#[should_panic(expected = "the successor took the folder of a node that has replicas")]
-fn known_bug_a_successor_on_the_same_host_takes_the_running_nodes_file() {
-    let site = Site::by_the_manual();
+fn a_successor_takes_the_folder_of_its_predecessor_only_once_that_has_stopped() {
+    let mut site = Site::by_the_manual();
     let added = site.operate("replace node2 --host 127.2.0.12 --no-wait --json").json();
     let [address, token] =
         ["address", "token"].map(|it| added["invitations"][0][it].as_str().unwrap());
     let joined =
         site.shell(&format!("meridian join {address} {token} --dir 127.2.0.12 --no-start"));
-    assert!(
-        !joined.0.status.success(),
-        "the successor took the folder of a node that has replicas"
-    );
+    joined.fails(1, "node2, which is active or still runs");
+    site.kill("node2");
+    site.shell("meridian invite node3 --cluster prod/cluster.toml --to - | meridian join - --dir 127.2.0.12 --no-start").succeeds();
 }

@@ -189,8 +189,7 @@ fn a_slow_statement_is_finished_although_the_only_group_of_another_lane_has_stop
 }
 
 #[test]
-#[should_panic(expected = "it kept the statement for as long as a client waits")]
-fn known_bug_a_statement_stays_on_a_node_that_is_cut_off_with_the_majority_of_another_group() {
+fn a_statement_leaves_a_node_that_is_cut_off_with_the_majority_of_another_group() {
     let (cluster, groups) = five_nodes(1, 12);
     let with = |node: u16, both: bool| {
         groups.iter().position(|it| it.contains(&0) == both && it.contains(&node) == both)

@@ -261,6 +261,46 @@ fn masters_on_other_hosts_hear_from_their_nodes_that_a_region_is_retired() {
     assert_time_restarts(&mut hosts.cluster);
 }
 
+/// Region 0 is drained as release 0.5.0 did it, with no epoch for its masters, which are then switched off.
+fn assert_pays_after_an_old_drain(last_step: impl Fn(&mut Hosts)) {
+    let mut hosts = Hosts::start_from(with_a_second_region());
+    hosts.cluster.open(2, 100);
+    hosts.run(OPERATOR, "drain node0 node2 node4 --no-wait").succeeds();
+    hosts.wait_for(Goal::Settled);
+    ["node0", "node2", "node4"].into_iter().for_each(|it| hosts.power_off(it));
+    last_step(&mut hosts);
+    hosts.pay(1);
+}
+
+fn stop_the_first_regions_masters(hosts: &mut Hosts) {
+    (0..3).for_each(|it| hosts.cluster.fleet.stop(&format!("master{it}")).unwrap());
+}
+
+#[test]
+fn a_region_that_an_earlier_release_drained_is_left_out_once_its_nodes_are_revoked() {
+    assert_pays_after_an_old_drain(|hosts| {
+        hosts.run(OPERATOR, "upgrade check").fails(1, "Region 0 is drained");
+        hosts.run(OPERATOR, "cert revoke node0 node2 node4").succeeds();
+        stop_the_first_regions_masters(hosts);
+        // Longer than the other masters go on without a quorum of the regions.
+        std::thread::sleep(std::time::Duration::from_secs(15));
+    });
+}
+
+#[test]
+fn status_fails_while_no_node_serves_and_a_drained_region_is_left_out_without_the_time() {
+    assert_pays_after_an_old_drain(|hosts| {
+        stop_the_first_regions_masters(hosts);
+        let surveyor = hosts.surveyor();
+        eventually("none serves", || {
+            surveyor.survey().nodes.iter().flatten().all(|it| !it.serving)
+        });
+        hosts.run(OPERATOR, "status").fails(1, "shards cannot commit");
+        hosts.run(OPERATOR, "status --wait led --timeout-s 1").fails(1, "after 1 s");
+        hosts.run(OPERATOR, "move-masters").succeeds();
+    });
+}
+
 /// Three separate masters have no sources, so node0 has come to run a fourth. Only the nodes know that.
 fn with_outdated_separate_masters() -> Hosts {
     let mut cluster = Cluster::create(&layout(4, 3));

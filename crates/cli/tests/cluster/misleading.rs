@@ -5,7 +5,7 @@ use std::time::Duration;
 use meridian_api::pb::CutLinksRequest;
 use meridian_api::pb::ledger_server::SERVICE_NAME;
 use meridian_cluster::LocalLayout;
-use meridian_fleet::{Goal, block_on};
+use meridian_fleet::{Fleet, Goal, Lifetime, block_on};
 use tonic_health::pb::health_check_response::ServingStatus;
 
 use crate::harness::*;
@@ -204,4 +204,34 @@ fn no_process_ends_at_a_hangup() {
     }
     cluster.open(2, 10);
     assert_eq!(cluster.fleet.missing(), [""; 0]);
+}
+
+#[test]
+fn a_dead_reference_is_named_by_status_and_by_the_console() {
+    let mut cluster = Cluster::start();
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    let name = cluster.fleet.cluster().references[2].name.clone();
+    cluster.fleet.kill(&name).unwrap();
+    let said = cluster.run("status --wait settled").succeeds();
+    assert!(said.lines().last().unwrap().contains("But a reference does not answer"), "{said}");
+    crate::observe::once_it_shows(&["1 reference silent"], || cluster.console());
+}
+
+#[test]
+fn status_says_that_a_nodes_file_has_another_shape() {
+    let mut cluster = Cluster::create(&crate::hosts::layout(3));
+    let mut other = cluster.fleet.cluster().clone();
+    (other.path, other.shards) = (cluster.folder().join("other.toml"), other.shards + 3);
+    other.save().unwrap();
+    std::fs::remove_dir_all(cluster.fleet.data_dir("node2").unwrap()).unwrap();
+    let mut other = Fleet::of(BINARY.as_ref(), other, Lifetime::Tied);
+    Ran(other.command("node").args(["--name", "node2", "--create"]).output().unwrap()).succeeds();
+    other.start("node2").unwrap();
+    for name in cluster.fleet.names().iter().filter(|&it| it != "node2") {
+        cluster.fleet.start(name).unwrap();
+    }
+    eventually("it names the difference", || {
+        let said = cluster.run("status").said();
+        said.contains("The cluster file of node2 gives the cluster `regions = 1, shards = 15")
+    });
 }

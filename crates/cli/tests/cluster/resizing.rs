@@ -245,8 +245,8 @@ fn known_bug_a_new_client_calls_no_retired_node_even_if_no_other_runs() {
         hosts.cluster.open(2, 100);
         hosts.run(OPERATOR, "add-node --count 3 --no-wait").succeeds();
         let retire = ["node0", "node1", "node2"].map(String::from).into();
-        let canvass = Canvass::of(&hosts.file(OPERATOR)).unwrap();
-        let (file, _) = canvass.publish(&Change { retire, ..Change::default() }).unwrap();
+        let file = hosts.file(OPERATOR).commit(&Change { retire, ..Change::default() }).unwrap();
+        Canvass::of(&file).unwrap().spread().unwrap();
         let old = Client::new(hosts.cluster.fleet.cluster(), Options::default()).unwrap();
         eventually("a retired node tells the time", || block_on(old.now_on(0)).is_ok());
         let new = Client::new(&file, Options::default()).unwrap();

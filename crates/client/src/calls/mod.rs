@@ -91,14 +91,7 @@ impl Client {
         let cluster = discover(addresses, credentials, options.deadline).await?;
         let client = Self::with(&cluster, Keyring::fixed(credentials)?, options)?;
         client.keep_following();
-        Ok(client.with_seeds(addresses))
-    }
-
-    /// Keeps the addresses from which its file was [discovered](crate::discover). It and its clones call those
-    /// whenever no node can be reached at its own, as behind a load balancer or a forwarded port.
-    pub fn with_seeds(self, addresses: &[Address]) -> Self {
-        self.0.dialer.keep_seeds(addresses);
-        self
+        Ok(client)
     }
 
     fn with(cluster: &ClusterFile, keyring: Keyring, options: Options) -> Result<Self, SetupError> {

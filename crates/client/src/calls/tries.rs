@@ -78,6 +78,9 @@ pub struct Tries<'a> {
     effect: Effect,
     deadline: Instant,
     failures: u32,
+    /// How many tries have shown work, and the failures before the last of them.
+    working: u32,
+    worked_after: Option<u32>,
     in_doubt: bool,
     may_move: bool,
     /// Whether a healthy node answers it at once, so that another is asked too if a live one does not.
@@ -98,6 +101,8 @@ impl<'a> Tries<'a> {
             effect,
             deadline,
             failures: 0,
+            working: 0,
+            worked_after: None,
             in_doubt: false,
             may_move: true,
             is_short: false,
@@ -112,10 +117,11 @@ impl<'a> Tries<'a> {
         *self = Self::new(self.client, self.destination, self.effect);
     }
 
-    /// A long answer goes on, though with no rows yet. Only the first few tries earn time by that,
+    /// A long answer goes on, though with no rows yet. Only the first few tries that get so far earn time by that,
     /// or one that always broke after its first part would be retried for ever.
     pub fn extend(&mut self) {
-        if self.failures <= FREE_MOVES {
+        self.working += u32::from(self.worked_after.replace(self.failures) != Some(self.failures));
+        if self.working <= FREE_MOVES + 1 {
             self.deadline = Instant::now() + self.client.0.options.deadline;
         }
     }

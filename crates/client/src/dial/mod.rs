@@ -1,5 +1,6 @@
 //! How to reach each node: its address, TLS and the token. Nothing connects until it is needed.
 
+mod moves;
 mod seeds;
 
 use std::net::SocketAddr;
@@ -16,6 +17,7 @@ use tonic::transport::{Channel, ClientTlsConfig, Endpoint, Uri};
 
 use crate::keyring::Keyring;
 use crate::{Cause, SetupError};
+use moves::Moves;
 use seeds::Seeds;
 
 pub type Ledger = pb::ledger_client::LedgerClient<InterceptedService<Channel, Keyring>>;
@@ -46,8 +48,9 @@ pub struct Dialer {
 
 struct Known {
     epoch: u32,
-    /// Indexed by [`NodeId`]. One never changes, so an operator's call reaches the node that was meant.
+    /// Indexed by [`NodeId`]. Each is where that node is called next.
     nodes: Vec<Arc<Target>>,
+    moves: Moves,
     active: Vec<NodeId>,
     /// These are not called, since whoever has the key and address of one would be sent our token.
     revoked: Vec<NodeId>,
@@ -85,6 +88,7 @@ impl Dialer {
         let known = Known {
             epoch: cluster.epoch,
             nodes,
+            moves: Moves::default(),
             active,
             revoked: revoked.collect(),
             members: None,
@@ -92,7 +96,7 @@ impl Dialer {
         Self {
             cluster_id: cluster.id.clone(),
             known: known.into(),
-            seeds: Seeds::default(),
+            seeds: Seeds::of(cluster),
             keyring,
             is_joining: false,
         }
@@ -107,6 +111,7 @@ impl Dialer {
         let known = Known {
             epoch: 0,
             nodes,
+            moves: Moves::default(),
             active: (0..).take(seeds.len()).collect(),
             revoked: Vec::new(),
             members: None,
@@ -167,6 +172,7 @@ impl Dialer {
             && members.epoch > known.epoch
             && !active.is_empty()
         {
+            known.note_moves(&members);
             known.nodes.extend(added);
             (known.epoch, known.active) = (members.epoch, active);
             known.members = Some(Arc::new(members));
@@ -176,7 +182,17 @@ impl Dialer {
     /// It waits only for the first answer about the node's name, and that is kept if the caller gives up.
     /// Every connection begins with it, so this is where revoked nodes are refused.
     pub async fn look_up(&self, node: NodeId) -> Result<Vec<SocketAddr>, Cause> {
-        let Target { label, address, lookup } = &*self.target(node);
+        let attempt = self.attempt(node);
+        let found = self.look_up_at(node, &attempt.target).await?;
+        attempt.goes_on();
+        Ok(found)
+    }
+
+    async fn look_up_at(
+        &self,
+        node: NodeId,
+        Target { label, address, lookup }: &Target,
+    ) -> Result<Vec<SocketAddr>, Cause> {
         if self.known().revoked.contains(&node) {
             let why = format!("{label}: its certificate is revoked, so it was not called");
             return Err(Cause::Connection(why.into()));
@@ -218,7 +234,11 @@ impl Dialer {
     }
 
     async fn connect_to(&self, node: NodeId, name: &str) -> Result<Connection, Cause> {
-        self.connect_at(&self.target(node), self.look_up(node).await?, node, name).await
+        let attempt = self.attempt(node);
+        let addresses = self.look_up_at(node, &attempt.target).await?;
+        let connection = self.connect_at(&attempt.target, addresses, node, name).await?;
+        attempt.has_connected();
+        Ok(connection)
     }
 
     /// `addresses` are those of `target`, which stands for `node`.

@@ -3,11 +3,11 @@
 //! It may also be just another name of one node. So seeds are used only while no node can be reached directly:
 //! otherwise each node that restarted would be reached by a detour from then on.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select_ok;
-use meridian_cluster::{API_SERVER_NAME, Address};
+use meridian_cluster::{API_SERVER_NAME, ClusterFile};
 use meridian_model::NodeId;
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
@@ -25,22 +25,24 @@ const SURVEY_LASTS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Seeds {
-    targets: Mutex<Vec<Arc<Target>>>,
+    targets: Vec<Arc<Target>>,
     /// When it was last found out whether some node can be reached directly, and the answer.
     survey: tokio::sync::Mutex<Option<(Instant, bool)>>,
 }
 
-impl Dialer {
-    pub fn keep_seeds(&self, addresses: &[Address]) {
-        let known = self.known();
-        let others = addresses.iter().filter(|&it| known.nodes.iter().all(|at| at.address != *it));
-        *self.seeds.targets.lock().expect("never poisoned") =
-            others.map(|it| Target::new("a node", it.clone())).collect();
+impl Seeds {
+    pub fn of(cluster: &ClusterFile) -> Self {
+        let others =
+            cluster.seeds.iter().filter(|&it| cluster.nodes.iter().all(|node| node.api != *it));
+        let targets = others.map(|it| Target::new("a node", it.clone())).collect();
+        Self { targets, ..Self::default() }
     }
+}
 
+impl Dialer {
     /// As [`Self::connect`], for calls that any node can answer. The error is that of `node`.
     pub async fn connect_or_use_seed(&self, node: NodeId) -> Result<Connection, Cause> {
-        let seeds = self.seeds.targets.lock().expect("never poisoned").clone();
+        let seeds = &self.seeds.targets;
         if seeds.is_empty() {
             return self.connect(node).await;
         }

@@ -129,6 +129,17 @@ impl Secrets {
         }
     }
 
+    /// Whether the node's certificate is at hand, and does not name the host that the node is on now.
+    pub fn is_for_another_host(&self, node: &Node) -> bool {
+        let names_it = || {
+            let chain = self.certificates(&format!("{}.crt", node.name)).ok()?;
+            let host = ServerName::try_from(node.api.host.as_str()).ok()?;
+            let certificate = webpki::EndEntityCert::try_from(&chain[0]).ok()?;
+            Some(certificate.verify_is_valid_for_subject_name(&host).is_ok())
+        };
+        names_it() == Some(false)
+    }
+
     /// Two commands may finish one change, and the second must not replace the keys of the first.
     pub(crate) fn certify_once(&self, cluster: &ClusterFile, id: NodeId) -> Result<()> {
         let lock = std::fs::File::open(&self.folder).and_then(|it| it.lock().map(|()| it));

@@ -6,6 +6,7 @@
 mod bulk;
 mod callers;
 mod driver;
+mod heard;
 mod inbox;
 mod latency;
 mod payments;
@@ -89,6 +90,10 @@ pub struct Lanes {
     pub refused_floods: AtomicU64,
     pub period: SharedPeriod,
     pub payments: Payments,
+    me: NodeId,
+    /// The newest that the lanes have been given.
+    pub topology: arc_swap::ArcSwap<Topology>,
+    heard: heard::Heard,
 }
 
 impl Lanes {
@@ -108,6 +113,9 @@ impl Lanes {
             refused_floods: AtomicU64::new(0),
             period,
             payments: Payments::new(Instant::now()),
+            me,
+            topology: topology.into(),
+            heard: Default::default(),
         }
     }
 
@@ -143,6 +151,15 @@ impl Lanes {
     pub fn is_cut_off(&self) -> bool {
         self.lanes.iter().any(|lane| lane.standing.load(Relaxed) == Standing::CutOff as u8)
             && !self.lanes.iter().any(|lane| lane.hears_a_majority.load(Relaxed))
+    }
+
+    /// What it returns says whether most of the group's nodes have been heard since.
+    pub fn watch_nodes_of(&self, group: meridian_model::GroupId) -> impl Fn() -> bool {
+        let topology = self.topology.load();
+        let wanted = &topology.placement[group as usize].wanted;
+        let (own, all) = (usize::from(wanted.contains(&self.me)), wanted.len());
+        let heard = self.heard.watch(wanted.to_vec().into_iter());
+        move || 2 * (own + heard()) > all
     }
 
     /// The usual round trip to it, or zero.
@@ -252,6 +269,7 @@ impl Lanes {
         frame: &[u8],
         is_under_newer_file: bool,
     ) -> bool {
+        self.heard.note(from.node);
         let lane = usize::from(lane);
         let taken = self
             .lanes

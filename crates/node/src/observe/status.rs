@@ -279,6 +279,7 @@ impl Node {
             format: meridian_model::FORMAT,
             format_max: meridian_model::FORMAT,
             restore_protection: generation::protection().map_or("", |it| it.name()).into(),
+            has_generation_id: generation::at_start().id.is_some(),
             wallets_max: self.wallets_max,
             disk_room_bytes: Some(spare_bytes.saturating_sub(Limits::default().unsaved_bytes)),
             archived_runs_lacking: archive.runs_lacking,

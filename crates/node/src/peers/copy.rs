@@ -82,8 +82,8 @@ impl Transport {
         let is_paced = matches!(purpose, Purpose::Copy(_));
         let peers = self.peers();
         let peer = peers.get(usize::from(from)).ok_or(io::ErrorKind::NotFound)?;
-        let socket = handshake::connect(peer).await?;
-        let connection = self.greet(socket, peer, purpose).await?;
+        let call = handshake::connect(peer).await?;
+        let connection = self.greet(call, peer, purpose).await?;
         Ok(Blocking { transport: self.clone(), peer: from, connection, is_paced })
     }
 

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
 use bytes::Buf;
+use futures_util::future::select_all;
 use meridian_cluster::{FileVersion, PeerTls};
 use meridian_model::NodeId;
 use parking_lot::Mutex;
@@ -22,7 +23,10 @@ use super::wire::{HELLO_BYTES, Hello, Purpose, WELCOME};
 use crate::port::{Connection, Socket, buffered, congestion};
 
 /// Shorter than TCP's second retry, so that a healed partition is noticed within about a second.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_200);
+const CONNECT_AGAIN: Duration = Duration::from_millis(1_200);
+/// The earlier tries go on beside it, since the peer may only be far away.
+const CONNECT_TRIES: u32 = 3;
+/// The caller adds the two round trips that it takes.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A link that is wanted is tried several times in so long. After that the peer is down, or has called us.
 const REFUSAL_SHOWN: Duration = Duration::from_secs(3);
@@ -44,12 +48,34 @@ impl Peer {
     }
 }
 
-pub async fn connect(peer: &Peer) -> io::Result<TcpStream> {
+pub struct Call {
+    pub socket: TcpStream,
+    /// What it took to connect.
+    pub round_trip: Duration,
+}
+
+pub async fn connect(peer: &Peer) -> io::Result<Call> {
     peer.check_not_revoked()?;
     let addresses = peer.lookup.find(&peer.address).await?;
-    let socket = tokio::time::timeout(CONNECT_TIMEOUT, congestion::connect(&addresses)).await??;
+    let (socket, round_trip) = first_to_end(|| congestion::connect(&addresses)).await?;
     socket.set_nodelay(true)?;
-    Ok(socket)
+    Ok(Call { socket, round_trip })
+}
+
+/// Of tries that begin [`CONNECT_AGAIN`] apart, with the time that it took.
+async fn first_to_end<T, F: Future<Output = io::Result<T>>>(
+    connect: impl Fn() -> F,
+) -> io::Result<(T, Duration)> {
+    let connect = &connect;
+    let attempt = |number| async move {
+        if number > 0 {
+            tokio::time::sleep(CONNECT_AGAIN * number).await;
+        }
+        let began = tokio::time::Instant::now();
+        Ok((connect().await?, began.elapsed()))
+    };
+    let tries = select_all((0..CONNECT_TRIES).map(|number| Box::pin(attempt(number))));
+    tokio::time::timeout(CONNECT_AGAIN * CONNECT_TRIES, tries).await?.0
 }
 
 pub async fn welcome(connection: &mut Connection) -> io::Result<()> {
@@ -97,7 +123,7 @@ impl Credentials {
     /// The caller's side. It ends once the peer has welcomed us.
     pub async fn greet(
         &self,
-        socket: TcpStream,
+        Call { socket, round_trip }: Call,
         peer: &Peer,
         file_version: FileVersion,
         purpose: Purpose,
@@ -122,7 +148,7 @@ impl Credentials {
                 Err(error) => Err(refusal(format!("the peer did not welcome us: {error}"))),
             }
         };
-        tokio::time::timeout(HANDSHAKE_TIMEOUT, exchange).await?
+        tokio::time::timeout(HANDSHAKE_TIMEOUT + 2 * round_trip, exchange).await?
     }
 
     /// The listener's side, up to but not including the welcome.
@@ -157,4 +183,23 @@ impl Credentials {
 
 pub fn refusal(why: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, why)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_far_peer_is_reached_and_a_healed_partition_is_noticed_as_soon_as_ever() {
+    let connected_after = async |heals_ms, round_trip_ms| {
+        let began = tokio::time::Instant::now();
+        let connect = async || {
+            if began.elapsed() < Duration::from_millis(heals_ms) {
+                std::future::pending::<()>().await;
+            }
+            tokio::time::sleep(Duration::from_millis(round_trip_ms)).await;
+            Ok(())
+        };
+        let ((), round_trip) = first_to_end(connect).await.ok()?;
+        Some([began.elapsed(), round_trip].map(|it| it.as_millis()))
+    };
+    assert_eq!(connected_after(0, 2_500).await, Some([2_500, 2_500]));
+    assert_eq!(connected_after(1_000, 10).await, Some([1_210, 10]));
+    assert_eq!(connected_after(9_000, 10).await, None);
 }

@@ -36,7 +36,7 @@ const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// Timers are too coarse to keep a shorter gap between writes.
 pub const GAP_MIN: Duration = Duration::from_millis(1);
-/// For this long after our own call connected, the peer's call is taken to have crossed it.
+/// For this long after our own call connected, and the two round trips of a greeting, the peer's call is taken to have crossed it.
 const CROSSING: Duration = Duration::from_secs(1);
 
 /// How soon frames are to be written.
@@ -70,7 +70,7 @@ pub struct Link {
     is_prompted: AtomicBool,
     hang_up: Notify,
     calls: mpsc::Sender<Connection>,
-    called_at: Mutex<Option<Instant>>,
+    crosses_until: Mutex<Option<Instant>>,
 }
 
 impl Link {
@@ -84,7 +84,7 @@ impl Link {
             is_prompted: AtomicBool::new(false),
             hang_up: Notify::new(),
             calls,
-            called_at: Mutex::default(),
+            crosses_until: Mutex::default(),
         });
         transport.runtime.spawn(link.clone().run(transport.clone(), incoming));
         link
@@ -131,7 +131,7 @@ impl Link {
 
     /// The peer has called. Its connection replaces ours, which it evidently does not have.
     pub fn offer(&self, me: NodeId, connection: Connection) {
-        let crossed = self.called_at.lock().is_some_and(|at| at.elapsed() < CROSSING);
+        let crossed = self.crosses_until.lock().is_some_and(|until| Instant::now() < until);
         if !(crossed && me < self.peer) {
             let _ = self.calls.try_send(connection);
         }
@@ -164,7 +164,7 @@ impl Link {
                 call = calls.recv() => (Ok(()), call),
             };
             answered = call;
-            *self.called_at.lock() = None;
+            *self.crosses_until.lock() = None;
             if has_connected {
                 backoff = Duration::ZERO;
             }
@@ -189,9 +189,9 @@ impl Link {
         transport.file_versions.forget(self.peer);
         let peers = transport.peers();
         let peer = &peers[usize::from(self.peer)];
-        let socket = handshake::connect(peer).await?;
-        *self.called_at.lock() = Some(Instant::now());
-        let greeted = transport.greet(socket, peer, Purpose::Frames).await;
+        let call = handshake::connect(peer).await?;
+        *self.crosses_until.lock() = Some(Instant::now() + CROSSING + 2 * call.round_trip);
+        let greeted = transport.greet(call, peer, Purpose::Frames).await;
         if greeted.is_err() && transport.credentials.me > self.peer {
             // Perhaps the calls crossed. Keep our frames for the one that is about to come in.
             tokio::time::sleep(BACKOFF_MAX).await;

@@ -394,12 +394,11 @@ impl Transport {
 
     async fn greet(
         &self,
-        socket: tokio::net::TcpStream,
+        call: handshake::Call,
         peer: &Peer,
         purpose: Purpose,
     ) -> io::Result<Connection> {
-        let greeted =
-            self.credentials.greet(socket, peer, self.file_versions.ours(), purpose).await;
+        let greeted = self.credentials.greet(call, peer, self.file_versions.ours(), purpose).await;
         if greeted.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
             self.file_versions.refused_by(peer.id);
         }

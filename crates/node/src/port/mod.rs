@@ -6,6 +6,7 @@
 //!
 //! The numbers are in [`meridian_model::limits`], and the rules in [`places`], [`turns`], [`screen`] and [`usage`].
 
+mod arrival;
 pub mod congestion;
 mod places;
 mod refusals;
@@ -99,6 +100,8 @@ pub struct Place {
     usage: Mutex<Option<Usage>>,
     /// When it last finished a message, in milliseconds since the port opened.
     used_at: AtomicU64,
+    /// How long the bytes that were last read had lain in its socket, at least.
+    pub waited_millis: AtomicU32,
     closed_for: OnceLock<Limit>,
     closing: Notify,
     /// A stranger has used up its bytes or calls.
@@ -192,6 +195,7 @@ impl Port {
                 last_token: 0.into(),
                 home: OnceLock::new(),
                 usage: Mutex::new(Some(Usage::default())),
+                waited_millis: 0.into(),
                 used_at: self.millis().into(),
                 closed_for: OnceLock::new(),
                 closing: Notify::new(),

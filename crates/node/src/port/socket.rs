@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
+use super::arrival::Arrival;
 use super::screen::{Fingerprint, fingerprint};
 use super::{Charge, Place};
 
@@ -97,6 +98,7 @@ pub struct Socket {
     must_yield: bool,
     /// What has been read ahead. Only a known caller has this, and only while it has much to say.
     ahead: Option<(BytesMut, Charge)>,
+    arrival: Arrival,
 }
 
 impl Socket {
@@ -112,6 +114,7 @@ impl Socket {
             written_to_stranger: 0,
             must_yield: true,
             ahead: None,
+            arrival: Arrival::default(),
         }
     }
 
@@ -200,10 +203,14 @@ impl AsyncRead for Socket {
         context: &mut Context,
         out: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        match self.place.is_stranger() {
+        ready!(match self.place.is_stranger() {
             true => self.read_stranger(context, out),
             false => self.read_known(context, out),
+        })?;
+        if let Self { stream: Some(stream), arrival, place, .. } = &mut *self {
+            place.waited_millis.store(arrival.waited(stream).as_millis() as u32, Relaxed);
         }
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -2,15 +2,22 @@
 
 use std::time::Instant;
 
-/// It runs from when the node read the call's headers, however late the message comes.
+/// It runs from when the call's headers arrived, however late the message comes.
 #[derive(Clone, Copy)]
 pub struct Deadline {
+    /// When the node read them.
     pub began: Instant,
+    /// How long they had lain in the socket by then.
+    pub waited_millis: u32,
     /// Zero if there is none.
     pub millis_left: u32,
 }
 
 impl Deadline {
+    pub fn none() -> Self {
+        Self { began: Instant::now(), waited_millis: 0, millis_left: 0 }
+    }
+
     pub fn of<T>(call: &tonic::Request<T>) -> Self {
         *call.extensions().get().expect("every call is given one")
     }
@@ -21,7 +28,9 @@ impl Deadline {
             return Some(0);
         }
         let passed = u32::try_from(self.began.elapsed().as_millis()).ok()?;
-        self.millis_left.checked_sub(passed).filter(|&left| left > 0)
+        self.millis_left
+            .checked_sub(passed.saturating_add(self.waited_millis))
+            .filter(|&left| left > 0)
     }
 }
 

@@ -125,7 +125,11 @@ impl Gate {
         let encoding = head.encoding().map_or(0, |it| it.len());
         let long_bytes = CALL_BYTES + rules.bytes + path.len() + encoding;
         check_room(place, long_bytes)?;
-        let deadline = Deadline { began: Instant::now(), millis_left: head.millis_left() };
+        let deadline = Deadline {
+            began: Instant::now(),
+            waited_millis: place.waited_millis.load(std::sync::atomic::Ordering::Relaxed),
+            millis_left: head.millis_left(),
+        };
         Ok(Admitted { permit, deadline, charge: place.charge(0), long_bytes })
     }
 }

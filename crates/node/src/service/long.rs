@@ -115,7 +115,7 @@ where
         let may_move = || progress.is_stalled() && !is_pinned.load(Relaxed);
         let ended = tokio::select! {
             ended = read => ended,
-            refusal = until_cut_off(&lanes, T::IS_FEED, may_move) => Err(status_of(refusal)),
+            refusal = until_cut_off(&lanes, &progress, T::IS_FEED, may_move) => Err(status_of(refusal)),
             () = signs_of_life => Ok(()),
         };
         if let Err(status) = ended {
@@ -128,7 +128,12 @@ where
 
 /// Pages are retried for about as long as a client waits. If the fault is this node's, the client must move on sooner.
 /// A node with no witness may have missed a revocation, so it ends a feed even if the pages still come.
-async fn until_cut_off(lanes: &Lanes, is_feed: bool, may_move: impl Fn() -> bool) -> Refusal {
+async fn until_cut_off(
+    lanes: &Lanes,
+    progress: &Progress,
+    is_feed: bool,
+    may_move: impl Fn() -> bool,
+) -> Refusal {
     loop {
         tokio::time::sleep(SIGN_OF_LIFE).await;
         if !is_feed && !may_move() {
@@ -140,8 +145,10 @@ async fn until_cut_off(lanes: &Lanes, is_feed: bool, may_move: impl Fn() -> bool
             {
                 return it;
             }
-            // Its witness may be cut off with it.
-            _ if lanes.is_cut_off() && may_move() => return Refusal::Unavailable,
+            // Its witness may be cut off with it, and the two may even run some other group.
+            _ if (lanes.is_cut_off() || progress.is_cut_off()) && may_move() => {
+                return Refusal::Unavailable;
+            }
             _ => {}
         }
     }
@@ -158,9 +165,13 @@ async fn ask(lanes: &Lanes, caller: Option<&Caller>, request: Request) -> Reply 
 /// Repeats a request while it is refused. One that may have taken effect is not repeated, since the next
 /// would not know what the first had done.
 pub async fn ask_patiently(lanes: &Lanes, caller: Option<&Caller>, request: Request) -> Reply {
+    repeat(|| ask(lanes, caller, request.clone())).await
+}
+
+async fn repeat<F: Future<Output = Reply>>(ask: impl Fn() -> F) -> Reply {
     let deadline = Instant::now() + PATIENCE;
     loop {
-        let reply = ask(lanes, caller, request.clone()).await;
+        let reply = ask().await;
         match &reply {
             // Another node's clock may be better, and the client knows how to try one.
             Reply::Failed(Failure::Refused(Refusal::Clock(_) | Refusal::DiskFull)) => {
@@ -327,12 +338,30 @@ impl LongRead {
     }
 
     pub async fn ask(&self, request: Request) -> Reply {
-        self.progress.watch(ask_patiently(&self.lanes, self.caller.as_ref(), request)).await
+        self.ask_for(self.caller.as_ref(), request).await
     }
 
     /// For what the caller did not ask for.
     pub async fn ask_unmetered(&self, request: Request) -> Reply {
-        self.progress.watch(ask_patiently(&self.lanes, None, request)).await
+        self.ask_for(None, request).await
+    }
+
+    async fn ask_for(&self, caller: Option<&Caller>, request: Request) -> Reply {
+        let group = match request {
+            Request::Scan { group, .. } => Some(group),
+            _ => request.first_wallet().map(|it| self.sharding.group_of(it)),
+        };
+        let once = || async {
+            let were_most_heard = group.map(|it| self.lanes.watch_nodes_of(it));
+            let reply = ask(&self.lanes, caller, request.clone()).await;
+            if matches!(reply, Reply::Failed(Failure::Refused(Refusal::Unavailable)))
+                && were_most_heard.is_some_and(|it| !it())
+            {
+                self.progress.note_cut_off();
+            }
+            reply
+        };
+        self.progress.watch(repeat(once)).await
     }
 
     pub async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {

@@ -242,7 +242,7 @@ impl Caller {
     }
 
     pub async fn ask(&self, request: Request) -> Reply {
-        self.ask_within(request, Deadline { began: Instant::now(), millis_left: 0 }, 0).await
+        self.ask_within(request, Deadline::none(), 0).await
     }
 
     /// Before a call that becomes many requests, some of which may be shared with other callers.

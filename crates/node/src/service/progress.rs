@@ -4,6 +4,8 @@
 //! take minutes. One that waits for a shard, or for the archive behind that, must end by its deadline.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use meridian_api::pb;
@@ -17,18 +19,33 @@ pub struct Progress {
     /// Each request that is under way holds a clone.
     asking: Arc<()>,
     answered_at: Mutex<Instant>,
+    /// A request has gone unanswered, and so has all else that this node sent most of its group's nodes.
+    is_cut_off: AtomicBool,
 }
 
 impl Progress {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { asking: Arc::default(), answered_at: Mutex::new(Instant::now()) })
+        Arc::new(Self {
+            asking: Arc::default(),
+            answered_at: Mutex::new(Instant::now()),
+            is_cut_off: false.into(),
+        })
     }
 
     pub async fn watch<T>(&self, request: impl Future<Output = T>) -> T {
         let _asking = self.asking.clone();
         let answer = request.await;
         *self.answered_at.lock() = Instant::now();
+        self.is_cut_off.store(false, Relaxed);
         answer
+    }
+
+    pub fn note_cut_off(&self) {
+        self.is_cut_off.store(true, Relaxed);
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off.load(Relaxed)
     }
 
     pub fn is_stalled(&self) -> bool {

@@ -332,6 +332,12 @@ pub enum Input<B> {
     },
     /// These tokens have been revoked. Their requests that have no stamp yet are refused.
     Revoked(Vec<TokenId>),
+    /// New values for those fields of the [`Config`].
+    Settings {
+        commit_wait: CommitWait,
+        heal_after: Option<Span>,
+        trusts_disks: bool,
+    },
     /// Every [`LogBatch`] up to this number is written.
     Persisted {
         batch: u64,

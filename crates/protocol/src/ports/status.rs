@@ -156,7 +156,7 @@ pub struct GroupStatus {
     pub written_off: Vec<NodeId>,
     /// Known to a leader: the voters that have long not answered it. They may still hear it.
     pub unheard_voters: Vec<NodeId>,
-    /// For a leader: every voter has answered it within this time.
+    /// For a leader: every other voter has answered it within this time.
     pub voters_heard_within: Span,
     /// It waits, and as things stand it would refuse a release.
     pub refuses_release: bool,

@@ -376,14 +376,15 @@ impl Replica {
         self.members.voters.iter().filter(is_unheard).map(|it| it.node()).collect()
     }
 
-    /// Zero unless we lead.
+    /// Zero unless we lead. It leaves out the [unheard](Self::unheard_voters).
     pub fn voters_heard_within(&self, lane: View) -> Span {
         let silence = |voter| {
             let heard = self.heard.iter().find(|it| it.0 == voter);
             heard.map_or(Span::MAX, |it| lane.turn.now - it.1)
         };
+        let unheard = self.unheard_voters(lane);
         let others = self.electorate().filter(|&it| self.leads() && it != self.id);
-        others.map(silence).max().unwrap_or(Span::ZERO)
+        others.filter(|it| !unheard.contains(&it.node())).map(silence).max().unwrap_or(Span::ZERO)
     }
 
     fn election_rank(&self, lane: View) -> i64 {

@@ -260,7 +260,7 @@ function nextStep(nodes, clocks, stopped, backup) {
   return action ? `Next: run “meridian status”, and ${action}. See “${title}” in the runbook.` : advice;
 }
 
-function drawVerdict({ nodes, clocks, masters_waiting = [], epoch, served_by, backup }, groups) {
+function drawVerdict({ nodes, clocks, masters_waiting = [], silent_references = [], epoch, served_by, backup }, groups) {
   const some = (number, noun, what) => (number ? [`${whole(number)} ${noun}${number > 1 ? "s" : ""} ${what}`] : []);
   const stopped = shardsThatAre(groups, "stopped");
   const cuts = [...new Set(nodes.flatMap((node) => (node.cut_from ?? []).map((peer) => [node.name, peer].sort().join(" and "))))];
@@ -276,6 +276,9 @@ function drawVerdict({ nodes, clocks, masters_waiting = [], epoch, served_by, ba
     ...some(shardsThatAre(groups, "degraded"), "shard", "degraded"),
     ...some(clocks.flatMap((clock) => clock.masters).filter((master) => master.doubt).length, "master", "doubted"),
     ...masters_waiting.slice(0, 1),
+    ...some(silent_references.length, "reference", "silent"),
+    ...some(nodes.filter((node) => node.archive_fails).length, "node", "with a failing archive"),
+    ...some(nodes.filter((node) => node.ignores_file).length, "node", "ignoring a faulty cluster file"),
     ...some(cuts.length, "link", `cut, ${cuts.length > 1 ? "such as " : ""}between ${cuts[0]}`),
     ...(offset ? [`timestamps are ${time(Math.abs(offset))} ${offset > 0 ? "ahead of" : "behind"} the time sources`] : []),
     ...backupTroubles,

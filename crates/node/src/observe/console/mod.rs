@@ -14,7 +14,7 @@ use meridian_cluster::ClusterFile;
 use meridian_model::{NodeId, Topology};
 use meridian_time::ERROR_BOUND_MAX;
 use meridian_timekeeper::Stage;
-use meridian_timekeeper::cluster::ask_masters;
+use meridian_timekeeper::cluster::{ask_masters, ask_protections};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
@@ -106,7 +106,12 @@ impl Watch {
             Err(_) => self.client.status(id, true).await,
         };
         let ask = async |id| tokio::time::timeout(patience, status(id)).await;
-        let statuses = join_all((0..self.cluster.nodes.len() as NodeId).map(ask)).await;
+        let statuses = join_all((0..self.cluster.nodes.len() as NodeId).map(ask));
+        let (statuses, waiting, silent_references) = tokio::join!(
+            statuses,
+            masters_waiting(self.cluster.clone()),
+            silent_references(self.cluster.clone())
+        );
         // A successor may have the address of a retired node.
         let answers = statuses.into_iter().zip(&self.cluster.nodes);
         let statuses: Vec<_> =
@@ -120,10 +125,6 @@ impl Watch {
             let mut local = candidates.filter(|(node, _)| u32::from(node.region) == region);
             Some(clock_view(region, local.find_map(|(_, status)| status.as_ref())?))
         };
-        let is_any_doubted =
-            statuses.iter().flatten().flat_map(|it| &it.masters).any(|it| it.doubted);
-        let waiting =
-            if is_any_doubted { masters_waiting(self.cluster.clone()).await } else { Vec::new() };
         let sharding = self.topology.sharding;
         let groups = (0..).zip(health(&self.topology, &statuses)).map(|(group, health)| {
             json!([sharding.home_region(group), sharding.shards_in(group), health])
@@ -138,6 +139,7 @@ impl Watch {
             "nodes": shown.map(|(node, status)| node_view(node, status)).collect::<Vec<_>>(),
             "clocks": (0..sharding.regions.max(self.topology.regions)).filter_map(clock_of).collect::<Vec<_>>(),
             "masters_waiting": waiting,
+            "silent_references": silent_references,
             "groups": groups.collect::<Vec<_>>(),
         })
     }
@@ -160,6 +162,8 @@ fn node_view(node: &meridian_cluster::Node, status: &Option<pb::NodeStatus>) -> 
             "free_bytes": space.free_bytes,
             "is_short": space.state() != pb::disk_space::State::Ample,
         })),
+        "archive_fails": !status.archive_failure.is_empty(),
+        "ignores_file": !status.cluster_file_trouble.is_empty(),
         "cut_from": status.detours.keys().collect::<Vec<_>>(),
         "pid": status.pid,
         "error_bound_us": status.error_bound_nanos.map(|nanos| nanos as f64 / 1e3),
@@ -181,12 +185,35 @@ fn node_view(node: &meridian_cluster::Node, status: &Option<pb::NodeStatus>) -> 
     })
 }
 
-/// What each master that answers and does not serve says that it waits for.
+/// What each master that answers, and does not serve or hear its source, says of that.
 async fn masters_waiting(cluster: ClusterFile) -> Vec<String> {
     let ask = move || {
         let answers = ask_masters(&cluster).unwrap_or_default().into_iter();
-        let waiting = answers.filter(|it| it.1.stage != Stage::Serving);
-        waiting.map(|(name, it)| format!("{name} {}", it.stage)).collect()
+        let waiting = answers.filter_map(|(name, it)| match it.stage {
+            Stage::Retired
+                if cluster
+                    .master(name)
+                    .is_ok_and(|it| cluster.retired_regions().contains(&it.region)) =>
+            {
+                None
+            }
+            Stage::Serving if it.has_source || !cluster.has_time_sources() => None,
+            Stage::Serving => Some(format!("{name} does not hear its source")),
+            stage => Some(format!("{name} {stage}")),
+        });
+        waiting.collect()
+    };
+    tokio::task::spawn_blocking(ask).await.expect("a panic ends the process")
+}
+
+async fn silent_references(cluster: ClusterFile) -> Vec<String> {
+    if cluster.references.is_empty() {
+        return Vec::new();
+    }
+    let ask = move || {
+        let Ok(answers) = ask_protections(&cluster) else { return Vec::new() };
+        let names = cluster.references.iter().map(|it| it.name.clone());
+        names.filter(|it| !answers.contains_key(it.as_str())).collect()
     };
     tokio::task::spawn_blocking(ask).await.expect("a panic ends the process")
 }

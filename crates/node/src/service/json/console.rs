@@ -1,7 +1,6 @@
 //! The API's reads as the console makes them: on its own port, and with its visitor's token and limits.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
@@ -49,7 +48,7 @@ fn admit(gate: &Arc<Gate>, target: &str, permit: Arc<Permit>) -> Result<Call, An
         return Err(Answer::malformed(StatusCode::NOT_FOUND, "only the API's port serves that"));
     }
     permit.check_rules(&Rules::at(&route.call))?;
-    let deadline = Deadline { began: Instant::now(), millis_left: 0 };
+    let deadline = Deadline::none();
     let admitted =
         Admitted { permit, deadline, charge: gate.place.charge(0), long_bytes: CALL_BYTES };
     Ok(Call { gate: gate.clone(), route, target: target.into(), accept: String::new(), admitted })

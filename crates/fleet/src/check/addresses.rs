@@ -3,17 +3,15 @@
 
 use anyhow::{Result, bail};
 use meridian_cluster::{ClusterFile, Master};
-use meridian_fleet::Canvass;
 use meridian_model::NodeId;
 use meridian_timekeeper::cluster::ask_masters;
 
-use super::masters::serves;
+use crate::{Canvass, serves};
 
 /// Fewer can do without none, so they have no way to move but this.
 const MEMBERS_MIN: usize = 3;
 
-pub fn check(canvass: &Canvass, next: &ClusterFile) -> Result<()> {
-    let file = &canvass.newest;
+pub(super) fn check(canvass: &Canvass, file: &ClusterFile, next: &ClusterFile) -> Result<()> {
     let nodes = file.nodes.iter().zip(&next.nodes).filter(|(old, new)| old.peer != new.peer);
     let masters = file.masters.iter().zip(&next.masters).filter(|it| it.0.address != it.1.address);
     let masters = masters.filter(|it| !it.0.is_in_node).map(|it| &*it.0.name);

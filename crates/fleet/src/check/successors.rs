@@ -1,28 +1,18 @@
-//! What a change of the nodes must leave: room for every group, and enough nodes that answer.
+//! A change of the nodes must leave enough that answer.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use meridian_cluster::{Change, ClusterFile};
-use meridian_fleet::{Canvass, PATIENCE, Survey, running};
 use meridian_model::NodeId;
+
+use crate::{Canvass, PATIENCE, running};
 
 /// For a node to answer that may just have been started on another host. One whose process is seen gets [`PATIENCE`].
 const START_WAIT: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(200);
 
-pub fn check_room(survey: &Survey, change: &Change) -> Result<()> {
-    if let Some(lack) = survey.lack_of_room(&survey.cluster.with(change)?.topology()) {
-        // More nodes are the way out of a move that waits for room, even if they come one by one.
-        ensure!(
-            change.retire.is_empty() && change.pin.is_empty(),
-            "{lack}. Add nodes first. Nothing was changed"
-        );
-    }
-    Ok(())
-}
-
-/// [`check_successors`], with time for nodes that are starting. If it had to ask again, it returns the last canvass.
+/// Gives nodes that are starting the time to answer, if the change needs them. If it had to ask again, it returns the last canvass.
 pub fn wait_for_successors(first: &Canvass, change: &Change) -> Result<Option<Canvass>> {
     let (began, mut later) = (Instant::now(), None);
     loop {
@@ -42,7 +32,7 @@ pub fn wait_for_successors(first: &Canvass, change: &Change) -> Result<Option<Ca
     }
 }
 
-pub fn check_successors(canvass: &Canvass, base: &ClusterFile, next: &ClusterFile) -> Result<()> {
+pub(super) fn check(canvass: &Canvass, base: &ClusterFile, next: &ClusterFile) -> Result<()> {
     let Some(want) = Want::of(canvass, base, next) else { return Ok(()) };
     bail!(want.refusal(canvass, base)?)
 }
