@@ -49,5 +49,5 @@ That is `known_bug_a_node_that_missed_a_revocation_answers_that_token_until_it_r
 Among five nodes or more, two that have both missed the revocation can witness for each other. If they are cut off together and are a group's majority, they must serve the valid token, and the same two runs look alike to them.
 Once one reaches another node, their transfers can still pass until it has fetched the file.
 
-**A node that reaches only its peers' peer ports** takes no transfer until it is given the file. That is the cost above, and `known_bug_a_missed_revocation_stops_a_node_that_reaches_only_peer_ports` shows it.
-To fetch the file over the peer port would end it. That is a new kind of connection, which could be used only from format 27, and it was not built.
+**A node that reached only its peers' peer ports** took no transfer until it was given the file. From format 29 it fetches the file over the peer port if the API port fails (`peers/cluster_file.rs`), which takes up to 2 s.
+The test is `a_node_that_reaches_only_peer_ports_learns_of_a_revocation`. The tests above now keep node2 stale by stand-ins that answer "nothing new".

@@ -120,7 +120,16 @@ async fn reconcile(
     peer: NodeId,
 ) -> bool {
     let announced = node.transport.file_versions.unexamined(peer);
-    let Ok(answer) = courier.reconcile(peer, &ours).await else { return false };
+    let answer = match courier.reconcile(peer, &ours).await {
+        Ok(answer) => answer,
+        Err(_) if announced.is_some() || node.transport.file_versions.lacking().is_some() => {
+            let transport = node.transport.clone();
+            let fetched = spawn_blocking(move || transport.fetch_cluster_file(peer)).await;
+            let Ok(text) = fetched.expect("a panic ends the process") else { return false };
+            Some(text)
+        }
+        Err(_) => return false,
+    };
     // Whoever has a revoked key could claim a parted file, and so have us give up our leads.
     let Some(text) = answer.filter(|_| !ours.is_node_revoked(peer)) else { return true };
     let theirs = || ClusterFile::parse(&text, &ours.path);

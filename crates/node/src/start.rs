@@ -136,6 +136,7 @@ pub fn run(
             lanes: lanes.clone(),
             store: store.clone(),
             time: time.detours().clone(),
+            cluster: followed.clone(),
         },
     )?;
     let carrier = transport.clone();
@@ -282,6 +283,7 @@ struct Inbound {
     lanes: Arc<Lanes>,
     store: Store,
     time: Arc<Detours>,
+    cluster: Arc<ArcSwap<ClusterFile>>,
 }
 
 impl Receiver for Inbound {
@@ -298,6 +300,10 @@ impl Receiver for Inbound {
 
     fn answer_about_archive(&self, question: &[u8]) -> io::Result<Vec<u8>> {
         self.store.answer(question)
+    }
+
+    fn cluster_file(&self) -> io::Result<String> {
+        self.cluster.load().to_text().map_err(io::Error::other)
     }
 
     fn is_sick(&self) -> bool {

@@ -28,13 +28,20 @@ use crate::revocations::with_one_payment;
 
 const BRIEF: Duration = Duration::from_secs(2);
 
-/// Frames pass between the nodes, but no cluster file. The commands of the host `ada` do not reach node2.
+/// Frames pass between the nodes, but none reaches another's API port. The commands of the host `ada` do not reach node2.
 struct Apart {
     hosts: Hosts,
     _silent: [TcpListener; 3],
 }
 
 impl Apart {
+    /// node2 is answered, and so does not turn to the peer ports.
+    fn beside(peers: &HeldUp) -> Self {
+        let hosts = with_one_payment();
+        let addresses = ["node0", "node1"].map(|node| peers.serve_as(&hosts, node));
+        Self::new(hosts, Some(addresses))
+    }
+
     /// node2 calls `peers` in place of the others' API ports, if they are given.
     fn new(mut hosts: Hosts, peers: Option<[Address; 2]>) -> Self {
         let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
@@ -124,7 +131,7 @@ impl Service<http::Request<Body>> for HeldUp {
 
 #[test]
 fn a_node_that_missed_a_revocation_gets_no_transfer_or_strong_read_past_a_peer_that_has_it() {
-    let Apart { hosts, .. } = &Apart::new(with_one_payment(), None);
+    let Apart { hosts, .. } = &Apart::beside(&HeldUp::default());
     let founding = hosts.file(OPERATOR);
     let brief = by_node2(hosts, Role::Payer, BRIEF);
     let [patient, operator] = [Role::Payer, Role::Operator].map(|it| by_node2(hosts, it, PATIENCE));
@@ -160,7 +167,7 @@ fn a_node_that_missed_a_revocation_gets_no_transfer_or_strong_read_past_a_peer_t
 
 #[test]
 fn a_node_that_missed_a_revocation_ends_that_tokens_feed() {
-    let Apart { hosts, .. } = &Apart::new(with_one_payment(), None);
+    let Apart { hosts, .. } = &Apart::beside(&HeldUp::default());
     let mut feed = by_node2(hosts, Role::Auditor, BRIEF).feed(Query::after_time(Timestamp::ZERO));
     eventually("the feed begins", || block_on(feed.next()).is_ok());
     hosts.run("ada", "token revoke auditor").succeeds();
@@ -170,9 +177,8 @@ fn a_node_that_missed_a_revocation_ends_that_tokens_feed() {
 
 #[test]
 fn a_peer_that_has_announced_a_revocation_is_no_witness_until_it_shows_that_epoch() {
-    let (hosts, peers) = (with_one_payment(), HeldUp::default());
-    let addresses = ["node0", "node1"].map(|node| peers.serve_as(&hosts, node));
-    let Apart { hosts, .. } = &Apart::new(hosts, Some(addresses));
+    let peers = HeldUp::default();
+    let Apart { hosts, .. } = &Apart::beside(&peers);
     let [before, revoking] = ["token add shop --role payer", "token revoke payer"].map(|line| {
         hosts.run("ada", line).succeeds();
         hosts.file("ada").to_text().unwrap()
@@ -195,13 +201,10 @@ fn pays_by_node2(hosts: &Hosts, id: u128) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "a valid token cannot pay")]
-fn known_bug_a_missed_revocation_stops_a_node_that_reaches_only_peer_ports() {
-    let has_paid = {
-        let Apart { hosts, .. } = &Apart::new(with_one_payment(), None);
-        eventually("node2 serves", || pays_by_node2(hosts, 2));
-        hosts.run("ada", "token revoke payer").succeeds();
-        pays_by_node2(hosts, 3)
-    };
-    assert!(has_paid, "a valid token cannot pay");
+fn a_node_that_reaches_only_peer_ports_learns_of_a_revocation() {
+    let Apart { hosts, .. } = &Apart::new(with_one_payment(), None);
+    eventually("node2 serves", || pays_by_node2(hosts, 2));
+    hosts.run("ada", "token revoke payer").succeeds();
+    assert!(pays_by_node2(hosts, 3), "a valid token cannot pay");
+    assert!(block_on(by_node2(hosts, Role::Payer, BRIEF).now()).is_err());
 }

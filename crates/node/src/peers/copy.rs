@@ -21,6 +21,8 @@ const FETCHES_MAX: usize = 3;
 const EXPORTS_MAX: usize = 8;
 /// Questions about the archive, which mostly wait for its store.
 const ANSWERS_MAX: usize = 16;
+/// Cluster files, each of which may have megabytes.
+const FILES_MAX: usize = 4;
 /// How long a copy may make no progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const REST_MIN: Duration = Duration::from_millis(1);
@@ -29,6 +31,7 @@ pub struct Permits {
     fetches: Semaphore,
     exports: Arc<Semaphore>,
     pub(super) answers: Arc<Semaphore>,
+    pub(super) files: Arc<Semaphore>,
     pace: Mutex<CopyPace>,
     origin: Instant,
 }
@@ -39,6 +42,7 @@ impl Default for Permits {
             fetches: Semaphore::new(FETCHES_MAX),
             exports: Semaphore::new(EXPORTS_MAX).into(),
             answers: Semaphore::new(ANSWERS_MAX).into(),
+            files: Semaphore::new(FILES_MAX).into(),
             pace: Mutex::default(),
             origin: Instant::now(),
         }

@@ -7,6 +7,7 @@
 //! [`meridian_engine::relay`] decides.
 
 mod archive;
+mod cluster_file;
 mod copy;
 mod copy_pace;
 mod delay;
@@ -80,6 +81,8 @@ pub trait Receiver: Send + Sync + 'static {
     fn export(&self, group: GroupId, stream: &mut dyn Duplex) -> io::Result<()>;
     /// So is this.
     fn answer_about_archive(&self, question: &[u8]) -> io::Result<Vec<u8>>;
+    /// And this, which gives the text of the one that the node follows.
+    fn cluster_file(&self) -> io::Result<String>;
 
     fn is_sick(&self) -> bool {
         false
@@ -438,6 +441,7 @@ impl Transport {
             Purpose::Frames => self.link(hello.from).offer(self.credentials.me, connection),
             Purpose::Copy(group) => self.serve_copy(hello, group, connection),
             Purpose::Archive => self.answer_about_archive(hello, connection),
+            Purpose::ClusterFile => self.serve_cluster_file(hello, connection),
         }
         Ok(())
     }

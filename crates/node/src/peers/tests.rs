@@ -50,6 +50,10 @@ impl Receiver for Collect {
         Ok(question.into())
     }
 
+    fn cluster_file(&self) -> io::Result<String> {
+        Err(io::ErrorKind::NotFound.into())
+    }
+
     fn export(&self, group: GroupId, out: &mut dyn Duplex) -> io::Result<()> {
         match group {
             0 => Err(io::ErrorKind::NotFound.into()),

@@ -49,6 +49,8 @@ pub enum Purpose {
     Copy(GroupId),
     /// It has one question about the archive.
     Archive,
+    /// It wants the cluster file.
+    ClusterFile,
 }
 
 /// What the calling side says first.
@@ -67,6 +69,7 @@ impl Hello {
             Purpose::Frames => (0, 0),
             Purpose::Copy(group) => (1, group),
             Purpose::Archive => (2, 0),
+            Purpose::ClusterFile => (3, 0),
         };
         let (from, to) = (self.from.to_le_bytes(), self.to.to_le_bytes());
         let (cluster, file_version) =
@@ -86,6 +89,7 @@ impl Hello {
             (0, 0) => Purpose::Frames,
             (1, group) => Purpose::Copy(group),
             (2, 0) => Purpose::Archive,
+            (3, 0) => Purpose::ClusterFile,
             _ => return Err(Malformed::Protocol),
         };
         Ok(Self { cluster, file_version, from, to, purpose })
