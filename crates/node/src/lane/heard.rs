@@ -22,9 +22,9 @@ impl Heard {
     }
 
     /// What it returns says how many of the nodes have been heard since.
-    pub fn watch(&self, nodes: impl Iterator<Item = NodeId>) -> impl Fn() -> usize {
+    pub fn watch(&self, nodes: &[NodeId]) -> impl Fn() -> usize + use<'_> {
         let count = |node: NodeId| self.0[usize::from(node)].load(Relaxed);
-        let before = Vec::from_iter(nodes.map(|node| (node, count(node))));
+        let before = Vec::from_iter(nodes.iter().map(|&node| (node, count(node))));
         move || before.iter().filter(|it| count(it.0) != it.1).count()
     }
 }

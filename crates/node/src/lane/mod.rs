@@ -158,7 +158,7 @@ impl Lanes {
         let topology = self.topology.load();
         let wanted = &topology.placement[group as usize].wanted;
         let (own, all) = (usize::from(wanted.contains(&self.me)), wanted.len());
-        let heard = self.heard.watch(wanted.to_vec().into_iter());
+        let heard = self.heard.watch(wanted);
         move || 2 * (own + heard()) > all
     }
 
