@@ -1927,7 +1927,10 @@ type Operation_Amendment struct {
 	//	*Operation_Amendment_MaxBalance
 	//	*Operation_Amendment_DebitLimit
 	//	*Operation_Amendment_RemoveLimit
-	Change        isOperation_Amendment_Change `protobuf_oneof:"change"`
+	Change isOperation_Amendment_Change `protobuf_oneof:"change"`
+	// With a `status` that is a freeze: any other freeze of the wallet stays. The amendment is recorded without
+	// this, and with the status that results.
+	KeepFreezes   bool `protobuf:"varint,63,opt,name=keep_freezes,json=keepFreezes,proto3" json:"keep_freezes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2019,6 +2022,13 @@ func (x *Operation_Amendment) GetRemoveLimit() WalletLimit {
 		}
 	}
 	return WalletLimit_WALLET_LIMIT_UNSPECIFIED
+}
+
+func (x *Operation_Amendment) GetKeepFreezes() bool {
+	if x != nil {
+		return x.KeepFreezes
+	}
+	return false
 }
 
 type isOperation_Amendment_Change interface {
@@ -2376,7 +2386,7 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x1cmeridian/v1/operations.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\"I\n" +
 	"\bIdentity\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12'\n" +
-	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\xab\f\n" +
+	"\x02id\x18\x02 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\"\xce\f\n" +
 	"\tOperation\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.meridian.v1.TransferIdR\x02id\x12\x19\n" +
 	"\x05owner\x18\x02 \x01(\x06H\x01R\x05owner\x88\x01\x01\x12=\n" +
@@ -2415,7 +2425,7 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\tkeep_rest\x18\x03 \x01(\bR\bkeepRest\x12\x1b\n" +
 	"\tallow_tip\x18< \x01(\bR\ballowTip\x1a1\n" +
 	"\x04Void\x12)\n" +
-	"\x04hold\x18\x02 \x01(\v2\x15.meridian.v1.IdentityR\x04hold\x1a\xab\x02\n" +
+	"\x04hold\x18\x02 \x01(\v2\x15.meridian.v1.IdentityR\x04hold\x1a\xce\x02\n" +
 	"\tAmendment\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\x06R\x06wallet\x12)\n" +
 	"\x0foverdraft_limit\x18\x02 \x01(\x10H\x00R\x0eoverdraftLimit\x123\n" +
@@ -2424,7 +2434,8 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"maxBalance\x12:\n" +
 	"\vdebit_limit\x18= \x01(\v2\x17.meridian.v1.DebitLimitH\x00R\n" +
 	"debitLimit\x12=\n" +
-	"\fremove_limit\x18> \x01(\x0e2\x18.meridian.v1.WalletLimitH\x00R\vremoveLimitB\b\n" +
+	"\fremove_limit\x18> \x01(\x0e2\x18.meridian.v1.WalletLimitH\x00R\vremoveLimit\x12!\n" +
+	"\fkeep_freezes\x18? \x01(\bR\vkeepFreezesB\b\n" +
 	"\x06change\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

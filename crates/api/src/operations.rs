@@ -112,7 +112,9 @@ impl From<&Kind> for wire::Kind {
             Kind::Amend { wallet, amendment } => {
                 let change = match amendment {
                     Amendment::OverdraftLimit(limit) => Change::OverdraftLimit(limit),
-                    Amendment::Status(it) => Change::Status(pb::WalletStatus::from(it).into()),
+                    Amendment::Status(it) | Amendment::Freeze(it) => {
+                        Change::Status(pb::WalletStatus::from(it).into())
+                    }
                     Amendment::MaxBalance(Some(cap)) => Change::MaxBalance(cap),
                     Amendment::DebitLimit(Some(limit)) => Change::DebitLimit(limit.into()),
                     Amendment::MaxBalance(None) => {
@@ -122,7 +124,8 @@ impl From<&Kind> for wire::Kind {
                         Change::RemoveLimit(pb::WalletLimit::DebitLimit.into())
                     }
                 };
-                Self::Amendment(wire::Amendment { wallet, change: Some(change) })
+                let keep_freezes = kind.added_freeze().is_some();
+                Self::Amendment(wire::Amendment { wallet, change: Some(change), keep_freezes })
             }
         }
     }
@@ -172,6 +175,16 @@ impl TryFrom<wire::Kind> for Kind {
             wire::Kind::Amendment(it) => Self::Amend {
                 wallet: it.wallet,
                 amendment: match it.change.ok_or(Malformed("an amendment changes nothing"))? {
+                    Change::Status(number)
+                        if it.keep_freezes && status_numbered(number)?.is_freeze() =>
+                    {
+                        Amendment::Freeze(status_numbered(number)?)
+                    }
+                    _ if it.keep_freezes => {
+                        return Err(
+                            Malformed("`keep_freezes` needs a status that is a freeze").into()
+                        );
+                    }
                     Change::OverdraftLimit(limit) => Amendment::OverdraftLimit(limit),
                     Change::Status(number) => Amendment::Status(status_numbered(number)?),
                     Change::MaxBalance(cap) => Amendment::MaxBalance(Some(cap)),

@@ -91,7 +91,9 @@ impl Unposted {
         let (terms, limits) = (self.amended.entry(wallet), self.limits.entry(wallet));
         match amendment {
             Amendment::OverdraftLimit(limit) => terms.or_insert(first).0 = limit,
-            Amendment::Status(status) => terms.or_insert(first).1 = status,
+            Amendment::Status(status) | Amendment::Freeze(status) => {
+                terms.or_insert(first).1 = status
+            }
             Amendment::MaxBalance(cap) => limits.or_default().max_balance = cap,
             Amendment::DebitLimit(limit) => limits.or_default().debit_limit = limit,
         }

@@ -120,7 +120,7 @@ impl SerialLedger {
             match amendment {
                 Amendment::MaxBalance(it) => limits.max_balance = it,
                 Amendment::DebitLimit(it) => limits.debit_limit = it,
-                Amendment::OverdraftLimit(_) | Amendment::Status(_) => {}
+                Amendment::OverdraftLimit(_) | Amendment::Status(_) | Amendment::Freeze(_) => {}
             }
         }
         limits
@@ -154,7 +154,7 @@ impl SerialLedger {
             match amendment {
                 _ if limit.is_some() && status.is_some() => break,
                 Amendment::OverdraftLimit(it) => limit = limit.or(Some(it)),
-                Amendment::Status(it) => status = status.or(Some(it)),
+                Amendment::Status(it) | Amendment::Freeze(it) => status = status.or(Some(it)),
                 Amendment::MaxBalance(_) | Amendment::DebitLimit(_) => {}
             }
         }

@@ -105,6 +105,24 @@ impl Kind {
         }
     }
 
+    /// The freeze that a request adds.
+    pub fn added_freeze(&self) -> Option<WalletStatus> {
+        match *self {
+            Self::Amend { amendment: Amendment::Freeze(it), .. } => Some(it),
+            _ => None,
+        }
+    }
+
+    /// Whether this request is recorded as that, or may be.
+    fn may_become(&self, recorded: &Self) -> bool {
+        match (self.added_freeze(), recorded) {
+            (Some(freeze), &Self::Amend { amendment: Amendment::Status(status), .. }) => {
+                freeze.added_to(status) == status
+            }
+            _ => self == recorded,
+        }
+    }
+
     /// Whether it may take more of a wallet than its hold has left.
     pub fn may_exceed_hold(&self) -> bool {
         matches!(self, Self::Replace { .. } | Self::CaptureWithTip { .. })
@@ -145,13 +163,16 @@ pub enum Amendment {
     MaxBalance(Option<i64>),
     /// Debits from before it count too.
     DebitLimit(Option<DebitLimit>),
+    /// Adds this freeze to any that the wallet has. Only a request has it: it is recorded as the [`Self::Status`] that it gave.
+    Freeze(WalletStatus),
 }
 
 impl Amendment {
     fn check(self) -> Result<(), Invalid> {
         match self {
             Self::OverdraftLimit(..0) => Err(Invalid::Terms),
-            Self::OverdraftLimit(_) | Self::Status(_) => Ok(()),
+            Self::Freeze(status) if !status.is_freeze() => Err(Invalid::Terms),
+            Self::OverdraftLimit(_) | Self::Status(_) | Self::Freeze(_) => Ok(()),
             Self::MaxBalance(max_balance) => {
                 WalletLimits { max_balance, debit_limit: None }.check()
             }
@@ -178,6 +199,15 @@ impl WalletStatus {
     /// In the order of their discriminants, which are on disk.
     pub const ALL: [Self; 5] =
         [Self::Open, Self::DebitsFrozen, Self::Frozen, Self::Closed, Self::CreditsFrozen];
+
+    pub fn is_freeze(self) -> bool {
+        matches!(self, Self::DebitsFrozen | Self::CreditsFrozen | Self::Frozen)
+    }
+
+    /// The status that has this freeze, and any that `present` has.
+    pub fn added_to(self, present: Self) -> Self {
+        if present.is_freeze() && present != self { Self::Frozen } else { self }
+    }
 
     /// As commands and histories spell it.
     pub fn name(self) -> &'static str {
@@ -356,6 +386,17 @@ impl Transfer {
         }
     }
 
+    /// This change of terms, as one that sets the whole status.
+    pub fn with_status(&self, status: WalletStatus) -> Self {
+        let mut transfer = self.clone();
+        if let Some(Operation { kind: Kind::Amend { amendment, .. }, .. }) =
+            transfer.operation.as_deref_mut()
+        {
+            *amendment = Amendment::Status(status);
+        }
+        transfer
+    }
+
     /// `None` for a plain transfer.
     #[inline]
     pub fn kind(&self) -> Option<&Kind> {
@@ -394,8 +435,9 @@ impl Transfer {
     pub fn is_same_request(&self, other: &Self) -> bool {
         match (&self.operation, &other.operation) {
             (Some(one), Some(two)) => {
-                (self.identity, &self.memo, &one.kind, one.deadline)
-                    == (other.identity, &other.memo, &two.kind, two.deadline)
+                (self.identity, &self.memo, one.deadline)
+                    == (other.identity, &other.memo, two.deadline)
+                    && (one.kind.may_become(&two.kind) || two.kind.may_become(&one.kind))
             }
             _ => self == other,
         }

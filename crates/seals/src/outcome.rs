@@ -147,7 +147,9 @@ fn terms(kind: &Kind) -> Option<String> {
     let Kind::Amend { amendment, .. } = *kind else { return None };
     Some(match amendment {
         Amendment::OverdraftLimit(limit) => format!("overdraft {limit}"),
-        Amendment::Status(status) => format!("status {}", status.name()),
+        Amendment::Status(status) | Amendment::Freeze(status) => {
+            format!("status {}", status.name())
+        }
         Amendment::MaxBalance(Some(cap)) => format!("max-balance {cap}"),
         Amendment::MaxBalance(None) => "max-balance none".into(),
         Amendment::DebitLimit(Some(it)) => {

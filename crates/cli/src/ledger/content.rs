@@ -147,9 +147,10 @@ impl Details {
             Kind::Amend { amendment: Amendment::OverdraftLimit(limit), .. } => {
                 Self { overdraft: Some(limit), ..of("terms") }
             }
-            Kind::Amend { amendment: Amendment::Status(status), .. } => {
-                Self { status: Some(status.name()), ..of("terms") }
-            }
+            Kind::Amend {
+                amendment: Amendment::Status(status) | Amendment::Freeze(status),
+                ..
+            } => Self { status: Some(status.name()), ..of("terms") },
             Kind::Amend { amendment: Amendment::MaxBalance(cap), .. } => {
                 Self { max_balance: Some(cap.into()), ..of("terms") }
             }

@@ -2,11 +2,8 @@
 
 use std::fmt;
 
-use anyhow::Context;
 use meridian_client::Role;
-use meridian_model::{
-    Amendment, Kind, NamedWallet, OpenHold, ReadAt, WalletId, WalletState, WalletStatus,
-};
+use meridian_model::{Amendment, Kind, NamedWallet, OpenHold, WalletId, WalletState, WalletStatus};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
@@ -78,15 +75,11 @@ enum Freeze {
 }
 
 impl Freeze {
-    /// The status of a wallet that has this freeze, and keeps any that it has in `present`.
-    fn added_to(self, present: WalletStatus) -> WalletStatus {
-        use WalletStatus::{CreditsFrozen, DebitsFrozen, Frozen};
-        match (self, present) {
-            (Self::All, _)
-            | (Self::Debits, CreditsFrozen | Frozen)
-            | (Self::Credits, DebitsFrozen | Frozen) => Frozen,
-            (Self::Debits, _) => DebitsFrozen,
-            (Self::Credits, _) => CreditsFrozen,
+    fn status(self) -> WalletStatus {
+        match self {
+            Self::Debits => WalletStatus::DebitsFrozen,
+            Self::Credits => WalletStatus::CreditsFrozen,
+            Self::All => WalletStatus::Frozen,
         }
     }
 }
@@ -121,29 +114,11 @@ impl Set {
     async fn run(self, session: &Session) -> anyhow::Result<()> {
         let amendment = match (self.overdraft, self.freeze) {
             (Some(limit), _) => Amendment::OverdraftLimit(limit),
-            (_, Some(freeze)) => Amendment::Status(self.status_with(freeze, session).await?),
+            (_, Some(freeze)) if self.unfreeze => Amendment::Status(freeze.status()),
+            (_, Some(freeze)) => Amendment::Freeze(freeze.status()),
             (None, None) => Amendment::Status(WalletStatus::Open),
         };
         self.change.send(session, self.max_balance.or(self.debit_limit).unwrap_or(amendment)).await
-    }
-
-    /// The API sets a whole status, so one side is frozen without thawing the other only by reading it first.
-    async fn status_with(&self, freeze: Freeze, session: &Session) -> anyhow::Result<WalletStatus> {
-        if self.unfreeze || matches!(freeze, Freeze::All) {
-            return Ok(freeze.added_to(WalletStatus::Open));
-        }
-        let ((client, _), wallet) = (session.connect(Role::Registrar)?, self.change.wallet);
-        let present = async {
-            // The same id must have the same content, whatever has changed since.
-            match self.change.write.recorded(&client, wallet).await? {
-                Some(Kind::Amend { amendment: Amendment::Status(sent), .. }) => Ok(sent),
-                _ => Ok(client.wallets(&[wallet], ReadAt::Strong).await?.wallets[0].status),
-            }
-        };
-        let present = session.explain(present.await).context(
-            "cannot read the wallet's freezes. `--freeze all` needs no read, nor does --freeze with --unfreeze",
-        )?;
-        Ok(freeze.added_to(present))
     }
 }
 

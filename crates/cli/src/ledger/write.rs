@@ -1,8 +1,8 @@
 //! What every write but `open` shares: its identity and deadline, and how its outcome is told.
 
 use anyhow::bail;
-use meridian_client::{Client, Error, Role};
-use meridian_model::{Found, Identity, Kind, Memo, Outcome, Reason, Transfer, Verdict, WalletId};
+use meridian_client::{Error, Role};
+use meridian_model::{Kind, Memo, Outcome, Reason, Transfer, Verdict, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
@@ -52,15 +52,6 @@ struct Report {
 }
 
 impl Write {
-    /// What an earlier try of this change of `wallet` has asked for, if that has an outcome.
-    pub async fn recorded(&self, client: &Client, wallet: WalletId) -> Result<Option<Kind>, Error> {
-        let Some(Id(id)) = self.id else { return Ok(None) };
-        Ok(match client.lookup(Identity { owner: wallet, id }).await? {
-            Found::Final(found) => found.0.kind().cloned(),
-            Found::Nothing | Found::Pending => None,
-        })
-    }
-
     /// Fails unless it is confirmed.
     pub async fn send(self, session: &Session, kind: Kind) -> anyhow::Result<()> {
         let (noun, role) = match kind {

@@ -80,20 +80,16 @@ fn known_bug_a_final_capture_counts_the_payers_that_it_only_frees_as_legs() {
 }
 
 #[test]
-#[should_panic(expected = "a freeze was lifted")]
-fn known_bug_a_freeze_lifts_another_that_is_sent_at_the_same_moment() {
-    let is_lifted = {
-        let cluster = &Cluster::start();
-        cluster.open(200, 100);
-        (1..=200).any(|wallet| {
-            let freeze = |side| cluster.run(&format!("wallet set {wallet} --freeze {side}"));
-            std::thread::scope(|scope| {
-                scope.spawn(|| freeze("debits").succeeds());
-                freeze("credits").succeeds();
-            });
-            cluster.run(&format!("wallet show {wallet} --json")).json()["wallets"][0]["status"]
-                != "frozen"
-        })
-    };
-    assert!(!is_lifted, "a freeze was lifted");
+fn a_freeze_keeps_another_that_is_sent_at_the_same_moment() {
+    let cluster = &Cluster::start();
+    cluster.open(200, 100);
+    for wallet in 1..=200 {
+        let freeze = |side| cluster.run(&format!("wallet set {wallet} --freeze {side}"));
+        std::thread::scope(|scope| {
+            scope.spawn(|| freeze("debits").succeeds());
+            freeze("credits").succeeds();
+        });
+        let shown = cluster.run(&format!("wallet show {wallet} --json")).json();
+        assert_eq!(shown["wallets"][0]["status"], "frozen", "a freeze was lifted");
+    }
 }

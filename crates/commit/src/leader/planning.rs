@@ -130,6 +130,11 @@ impl<B: Book> Leader<'_, B> {
         let owner = request.identity.owner;
         let currency = self.currency_of(owner, stamp)?;
         let mut planned = match request.original() {
+            None if let Some(freeze) = request.kind().and_then(Kind::added_freeze) => {
+                let present = self.ledger.status(self.slot_of(owner, stamp, &mut None)?);
+                let request = request.with_status(freeze.added_to(present));
+                self.plan_within_limit(stamp, &request, currency, token)?
+            }
             Some(original) if !self.keeps(original) => {
                 let mut planned = self.ask_for_plan(original, stamp, request, currency, token)?;
                 self.free_stranded(&mut planned).or(Err(LookupError::NotYet))?;

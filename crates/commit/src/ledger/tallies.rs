@@ -29,6 +29,11 @@ impl<B: Book> Ledger<B> {
         Ok(account.state(self.amendments_at(slot, at)?, held))
     }
 
+    /// After every commit so far.
+    pub fn status(&self, slot: Slot) -> WalletStatus {
+        self.book.account(slot).state(self.book.amendments(slot), 0).status
+    }
+
     /// The sum of the holds of which more had been released at `at` than was reserved. Release 0.3.0 did that
     /// to holds that a write-off had lost. Fingerprints count them, and must not change.
     fn held_below_zero(&self, slot: Slot, at: Timestamp) -> Result<i64, Unreadable> {

@@ -311,7 +311,9 @@ fn write_operation(Operation { identity, kind, legs, deadline }: &Operation, out
             number(out, ",\"wallet\":", wallet);
             match amendment {
                 Amendment::OverdraftLimit(limit) => number(out, ",\"overdraft\":", limit),
-                Amendment::Status(status) => out.extend([",\"status\":\"", status.name(), "\""]),
+                Amendment::Status(status) | Amendment::Freeze(status) => {
+                    out.extend([",\"status\":\"", status.name(), "\""])
+                }
                 Amendment::MaxBalance(cap) => number(out, ",\"max_balance\":", cap.unwrap_or(-1)),
                 Amendment::DebitLimit(limit) => {
                     number(out, ",\"debit_limit\":", limit.map_or(-1, |it| it.amount));

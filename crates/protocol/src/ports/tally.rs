@@ -141,7 +141,9 @@ impl Tally {
                     |max_balance, debit_limit| WalletLimits { max_balance, debit_limit }.to_words();
                 let (family, [one, two]) = match amendment {
                     Amendment::OverdraftLimit(limit) => (LIMIT, [limit, 0]),
-                    Amendment::Status(status) => (STATUS, [status as i64, 0]),
+                    Amendment::Status(status) | Amendment::Freeze(status) => {
+                        (STATUS, [status as i64, 0])
+                    }
                     Amendment::MaxBalance(cap) => (MAX_BALANCE, [words(cap, None)[0], 0]),
                     Amendment::DebitLimit(limit) => {
                         let [_, limit @ ..] = words(None, limit);

@@ -38,7 +38,9 @@ impl Amendments {
         }
         match amendment {
             Amendment::OverdraftLimit(limit) => keep_newest(&mut self.limit, (at, limit)),
-            Amendment::Status(status) => keep_newest(&mut self.status, (at, status)),
+            Amendment::Status(status) | Amendment::Freeze(status) => {
+                keep_newest(&mut self.status, (at, status))
+            }
             Amendment::MaxBalance(cap) => keep_newest(&mut self.max_balance, (at, cap)),
             Amendment::DebitLimit(limit) => keep_newest(&mut self.debit_limit, (at, limit)),
         }

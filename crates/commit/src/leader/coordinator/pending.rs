@@ -6,7 +6,7 @@ use std::ops::Index;
 
 use hashbrown::HashTable;
 use meridian_model::{
-    Currency, Endpoint, Few, GroupId, Identity, Invalid, Reason, Transfer, WalletId,
+    Currency, Endpoint, Few, GroupId, Identity, Invalid, Reason, Transfer, WalletId, WalletStatus,
 };
 use meridian_protocol::Caller;
 use meridian_protocol::ports::Serial;
@@ -98,6 +98,8 @@ pub struct PendingTransfer {
     /// Set if planning has found that it must be declined.
     pub forbidden: Option<(WalletId, Reason)>,
     pub unplanned: Option<Unplanned>,
+    /// For a request that adds a freeze: the wallet's status, on which its plan rests.
+    pub planned_status: Option<WalletStatus>,
     pub currency: Option<Currency>,
     pub postings: Few<Posting>,
     /// Other requests with this identity. Their content conflicts only with a final outcome.
@@ -130,6 +132,7 @@ impl PendingTransfer {
             hash: key.hash,
             forbidden: None,
             unplanned: None,
+            planned_status: None,
             currency: None,
             postings,
             joiners: vec![],

@@ -4,7 +4,7 @@
 //! wallets allow is ruled by [`escrow`](crate::leader::escrow), and an attempt is the coordinator's.
 
 use meridian_model::feed::BACKDATED_MAX;
-use meridian_model::{Few, GroupId, Identity, Invalid, Outcome, Reason, Transfer};
+use meridian_model::{Few, GroupId, Identity, Invalid, Kind, Outcome, Reason, Transfer};
 use meridian_protocol::ports::{Book, Decision, Slot};
 use meridian_protocol::wire::Answer;
 use meridian_protocol::{Caller, timing};
@@ -130,6 +130,7 @@ impl<B: Book> Leader<'_, B> {
         let since = self.leadership.coordinator.seniority.since(identity, stamp);
         self.lane.turn.counters.unpacked += 1;
         let planned;
+        let adds_freeze = transfer.kind().and_then(Kind::added_freeze).is_some();
         let (transfer, forbidden) = if transfer.operation.is_some() {
             let unplanned = |why| {
                 let (transfer, postings) = (transfer.clone(), Few::default());
@@ -176,6 +177,8 @@ impl<B: Book> Leader<'_, B> {
                 self.lane.turn.counters.ages_kept += u64::from(underway.since < stamp);
                 (underway.currency, underway.second_clock) = (currency, second_clock);
                 underway.forbidden = forbidden;
+                underway.planned_status =
+                    adds_freeze.then(|| self.ledger.status(underway.postings[0].slot));
                 return Some(underway);
             }
             Err(_) if is_hasty => self.answer(caller, stamp, Answer::NeedsWitness),
@@ -272,8 +275,15 @@ impl<B: Book> Leader<'_, B> {
             }
             return self.leadership.coordinator.transfers.insert(underway);
         }
+        // No change of terms is claimed beside another, so a status that is current now stays so until the commit.
+        let is_outdated = underway
+            .planned_status
+            .is_some_and(|it| it != self.ledger.status(underway.postings[0].slot));
         // It may have been waiting since before we began to await that group.
-        if self.awaits_a_group_of(&underway.transfer) || !self.check_groups_of(&underway.transfer) {
+        if is_outdated
+            || self.awaits_a_group_of(&underway.transfer)
+            || !self.check_groups_of(&underway.transfer)
+        {
             // Told to try again, a front would take the quick way to be failing.
             let is_hasty = underway.second_clock.is_some();
             let answer = if is_hasty { Answer::NeedsWitness } else { Answer::Again };

@@ -133,7 +133,7 @@ impl Override {
                     && is_short(WalletState { overdraft_limit, ..wallet }, 0)
             }
             Self::Terms(Amendment::Status(WalletStatus::Closed)) => true,
-            Self::Terms(Amendment::Status(status)) => {
+            Self::Terms(Amendment::Status(status) | Amendment::Freeze(status)) => {
                 forbids(WalletState { status, ..wallet }, kind, change).is_some()
             }
         }

@@ -102,7 +102,7 @@ impl Turn {
 
     fn depends_on(&self, amendment: Amendment) -> bool {
         match amendment {
-            Amendment::Status(_) => true,
+            Amendment::Status(_) | Amendment::Freeze(_) => true,
             Amendment::MaxBalance(_) => self.change > 0,
             Amendment::OverdraftLimit(_) | Amendment::DebitLimit(_) => self.change < 0,
         }

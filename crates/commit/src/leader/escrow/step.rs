@@ -115,7 +115,7 @@ impl<'a, B: Book> Step<'a, B> {
         self.escrow.wallets.note(operations.is_intact());
         match operations.amendment? {
             Amendment::OverdraftLimit(limit) => wallet.overdraft_limit = limit,
-            Amendment::Status(status) => wallet.status = status,
+            Amendment::Status(status) | Amendment::Freeze(status) => wallet.status = status,
             Amendment::MaxBalance(cap) => wallet.limits.max_balance = cap,
             Amendment::DebitLimit(limit) => wallet.limits.debit_limit = limit,
         }

@@ -377,3 +377,26 @@ fn a_chargeback_that_queues_at_a_wallet_that_was_empty_is_not_declined() {
     }
     assert_eq!(bank.outcome(call).reason, None);
 }
+
+/// Both freezes wait for one undecided payment, so each was planned before the other committed.
+#[test]
+fn freezes_of_both_sides_that_wait_together_add_up_and_their_resends_change_nothing() {
+    let mut bank = Bank::open();
+    let [payer, wallet, _] = bank.euros;
+    bank.hold_up_votes_of(1, ms(100));
+    bank.send_as(payer, pay(&[(wallet, -1), (payer, 1)]));
+    bank.send(pay(&[(payer, -1), (wallet, 1)]));
+    bank.wait(ms(20));
+    let freeze = |side| Kind::Amend { wallet, amendment: Amendment::Freeze(side) };
+    let sides = [WalletStatus::DebitsFrozen, WalletStatus::CreditsFrozen];
+    let calls = sides.map(|side| bank.send(freeze(side)));
+    let outcomes = calls.map(|call| bank.outcome(call));
+    for legs in [[(wallet, -1), (payer, 1)], [(payer, -1), (wallet, 1)]] {
+        let call = bank.send(pay(&legs));
+        assert_eq!(bank.outcome(call).reason, Some(Reason::Frozen), "a freeze was lifted");
+    }
+    bank.confirms(set(wallet, WalletStatus::Open));
+    let resends = calls.map(|call| bank.ask(bank.world.calls()[call].request.clone()));
+    assert_eq!(resends, outcomes.map(Reply::Transfer));
+    bank.confirms(pay(&[(wallet, -1), (payer, 1)]));
+}
