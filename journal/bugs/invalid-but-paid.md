@@ -10,6 +10,6 @@ and the front repeated the request. The copy was planned with 1,000 legs and com
 **The fix.** Planning only returns the reason. The transfer takes the path of every other rejection, and stays under way until `Leader::rejected`.
 The other invalid answers to a transfer are about a missing wallet or a currency at the request's stamp, so every copy gets the same one.
 
-**The test.** `a_copy_of_a_request_is_not_planned_again_while_its_rejection_is_being_logged`.
+**The test.** `a_copy_of_a_request_is_not_planned_again_while_its_rejection_is_being_logged`. Such a capture [is valid now](freed-payers-counted-as-legs.md), so the test uses one that is over a limit for a moment.
 
 **The cost.** A corrected request with the same id waits for that round of replication.

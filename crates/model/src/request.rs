@@ -177,7 +177,7 @@ pub enum Scan {
     /// `from` wallets, and the next one's postings up to `after`.
     Postings { since: Timestamp, from: u32, after: Position },
     /// What another owner's commit at the scan's timestamp drew on this wallet's hold or transfer. A page of
-    /// [`LEGS_MAX`] rows has it all.
+    /// [`PLANNED_LEGS_MAX`](crate::PLANNED_LEGS_MAX) rows has it all.
     Draws { wallet: WalletId, by: Identity },
     /// One wallet's postings between these and up to the scan's timestamp, newest first.
     StatementBetween { wallet: WalletId, after: Position, before: Position },

@@ -17,8 +17,8 @@ use crate::limits::{PAGE_ROWS, journal_rows};
 use crate::section::{SECTION_CONTENT_FULL, SECTION_ROWS_MAX};
 use crate::{
     CLASS_BYTES_MAX, KEYS_MAX, LEGS_MAX, MEMO_BYTES_MAX, METADATA_MAX, NAME_BYTES_MAX, NAMES_MAX,
-    OPEN_WALLETS_MAX, PAGE_ROWS_MAX, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, TOTALS_ROWS_MAX,
-    WalletState,
+    OPEN_WALLETS_MAX, PAGE_ROWS_MAX, PLANNED_LEGS_MAX, READ_WALLETS_MAX, REFERENCE_BYTES_MAX,
+    TOTALS_ROWS_MAX, WalletState,
 };
 
 // The parts.
@@ -44,7 +44,7 @@ const NAME: usize = NAME_BYTES_MAX + CLASS_BYTES_MAX + 32;
 pub const fn decision_bytes(legs: usize) -> usize {
     FIXED + MEMO_BYTES_MAX + legs * OPERATION_LEG
 }
-pub const DECISION_BYTES_MAX: usize = decision_bytes(LEGS_MAX);
+pub const DECISION_BYTES_MAX: usize = decision_bytes(PLANNED_LEGS_MAX);
 const OPENING_BYTES_MAX: usize = FIXED + OPEN_WALLETS_MAX * NUMBER + NAMES_MAX * NAME;
 
 /// A block of a run takes no more rows at this size.
@@ -64,7 +64,7 @@ pub const OPEN_PREPARES_MAX: usize = 4 * REQUESTS_MAX;
 pub const LISTED_MAX: usize = 1_024;
 
 /// A logged Prepare has the group's own postings too.
-pub const PREPARE_RECORD_BYTES_MAX: usize = DECISION_BYTES_MAX + LEGS_MAX * LEG;
+pub const PREPARE_RECORD_BYTES_MAX: usize = DECISION_BYTES_MAX + PLANNED_LEGS_MAX * LEG;
 /// A Ride names each open Prepare at most once.
 const RIDE_BYTES_MAX: usize = FIXED + OPEN_PREPARES_MAX * size_of::<u64>();
 /// Such a list may come from a page of the journal, and have a draw of 73 bytes for each of its legs.
@@ -106,12 +106,12 @@ pub const BATCH_ROWS_MAX: usize = 64;
 /// A Prepare with more legs is the last of its message.
 pub const NARROW_LEGS_MAX: usize = 64;
 const PREPARES_BYTES_MAX: usize =
-    BATCH_ROWS_MAX * prepare_bytes(NARROW_LEGS_MAX) + prepare_bytes(LEGS_MAX);
+    BATCH_ROWS_MAX * prepare_bytes(NARROW_LEGS_MAX) + prepare_bytes(PLANNED_LEGS_MAX);
 
 /// A page ends with the event that fills it. Until then each [row](crate::Transfer::rows) has under eight legs and a
 /// reference's worth of memo, or under sixteen opened wallets, or a name.
 const fn legs_in_page(rows: usize) -> usize {
-    8 * rows + LEGS_MAX
+    8 * rows + PLANNED_LEGS_MAX
 }
 const _: () = assert!(journal_rows(8) > 1 && 16 * NUMBER + NAME <= FIXED + 8 * OPERATION_LEG);
 const PAGE_BYTES_MAX: usize = PAGE_ROWS_MAX as usize * (FIXED + REFERENCE_BYTES_MAX + 1)
@@ -143,7 +143,8 @@ const API_EVENT_LEG: usize = 3 * API_LEG;
 const API_FIXED: usize = 2 * FIXED + 8 * (KEYS_MAX + METADATA_MAX);
 pub const API_OPERATION_BYTES_MAX: usize = API_FIXED + MEMO_BYTES_MAX + LEGS_MAX * API_LEG;
 /// Of an event, a row of the journal or the answer to a lookup.
-pub const API_EVENT_BYTES_MAX: usize = API_FIXED + MEMO_BYTES_MAX + LEGS_MAX * API_EVENT_LEG;
+pub const API_EVENT_BYTES_MAX: usize =
+    API_FIXED + MEMO_BYTES_MAX + PLANNED_LEGS_MAX * API_EVENT_LEG;
 const fn api_page_bytes(rows: usize) -> usize {
     rows * (API_FIXED + REFERENCE_BYTES_MAX + 1)
         + legs_in_page(rows) * API_EVENT_LEG

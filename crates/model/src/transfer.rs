@@ -12,6 +12,8 @@ pub type WalletId = u64;
 pub type TransferId = u128;
 
 pub const LEGS_MAX: usize = 1_000;
+/// An operation that ends a hold also has a step for each of that hold's wallets which it only frees.
+pub const PLANNED_LEGS_MAX: usize = 2 * LEGS_MAX;
 
 /// What a wallet is opened with. An [`Amendment`](crate::Amendment) can set another limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use meridian_model::{
-    Action, AskedLeg, Currency, Expiry, Invalid, Kind, LEGS_MAX, Leg, OpenHold, Plan, Reason, Step,
-    Transfer, TransferId, WalletId,
+    Action, AskedLeg, Currency, Expiry, Invalid, Kind, Leg, OpenHold, PLANNED_LEGS_MAX, Plan,
+    Reason, Step, Transfer, TransferId, WalletId,
 };
 use meridian_time::Timestamp;
 
@@ -155,7 +155,7 @@ pub fn plan(
     for leg in keeper.into_iter().chain([owner]) {
         draft.add(ResolvedLeg { change: 0, ..leg }, Action::Release(0));
     }
-    if draft.steps.len() > LEGS_MAX {
+    if draft.steps.len() > PLANNED_LEGS_MAX {
         return Err(Invalid::LegCount { count: draft.steps.len() as u64 });
     }
     operation.plan =

@@ -67,16 +67,14 @@ fn a_hold_that_is_captured_in_full_is_settled_though_its_rest_was_kept() {
 }
 
 #[test]
-#[should_panic(expected = "a capture of three legs has too many")]
-fn known_bug_a_final_capture_counts_the_payers_that_it_only_frees_as_legs() {
-    let said = {
-        let cluster = Cluster::start();
-        cluster.open(1_001, 100);
-        let payers = String::from_iter((1..=999).map(|wallet| format!("{wallet}:-10 ")));
-        cluster.run(&format!("hold --id 1 --expires 1h {payers} 1000:9990")).succeeds();
-        cluster.run("capture --hold 1:1 1:-10 1000:9 1001:1").said()
-    };
-    assert!(!said.contains("legs, not 1001"), "a capture of three legs has too many");
+fn the_payers_that_a_final_capture_only_frees_do_not_count_as_its_legs() {
+    let cluster = Cluster::start();
+    cluster.open(1_001, 100);
+    let payers = String::from_iter((1..=999).map(|wallet| format!("{wallet}:-10 ")));
+    cluster.run(&format!("hold --id 1 --expires 1h {payers} 1000:9990")).succeeds();
+    cluster.run("capture --hold 1:1 1:-10 1000:9 1001:1").succeeds();
+    cluster.run("transfer 999:-100 1:100").succeeds();
+    assert_eq!(cluster.balances(&[1, 999, 1_000, 1_001]), [190, 0, 109, 101]);
 }
 
 #[test]

@@ -50,9 +50,22 @@ fn all_to_the_first(amount: i64) -> Vec<AskedLeg> {
     legs(|wallet| if wallet == FIRST { amount * (LEGS_MAX as i64 - 1) } else { -amount })
 }
 
+/// The same legs on wallets that are so many thousands lower. A plan has these and its hold's.
+fn of_others(legs: Vec<AskedLeg>, thousands: u64) -> Vec<AskedLeg> {
+    let moved = |it: AskedLeg| AskedLeg { wallet: it.wallet - thousands * LEGS_MAX as u64, ..it };
+    legs.into_iter().map(moved).collect()
+}
+
+/// One payer of the hold among those others pays wallets that it does not name.
+fn one_to_strangers() -> Vec<AskedLeg> {
+    let mut legs = of_others(all_to_the_first(-(1 << 40)), 2);
+    legs[0].wallet = FIRST - 1;
+    legs
+}
+
 /// Each with the reason for which it is declined, if it is.
 fn operations() -> Vec<(Transfer, Option<Reason>)> {
-    let id = |number: u128| Identity { owner: OWNER, id: u128::MAX - 11 + number };
+    let id = |number: u128| Identity { owner: OWNER, id: u128::MAX - 15 + number };
     let expiry = Expiry::After(Span::from_secs(3_600));
     let pay = |legs, refunds, is_privileged| Kind::Transfer { legs, refunds, is_privileged };
     let replace = |of, legs| Kind::Replace { hold: id(of), legs, expiry };
@@ -70,6 +83,10 @@ fn operations() -> Vec<(Transfer, Option<Reason>)> {
         (Kind::Amend { wallet: OWNER, amendment: Amendment::DebitLimit(limit) }, None),
         (replace(8, in_pairs(2 * LARGE)), None),
         (Kind::Void { hold: id(10) }, None),
+        (Kind::Hold { legs: all_to_the_first(1 << 40), expiry }, None),
+        (replace(12, of_others(all_to_the_first(1 << 50), 1)), None),
+        (Kind::Capture { hold: id(13), legs: one_to_strangers(), keeps_rest: false }, None),
+        (Kind::Void { hold: id(13) }, Some(Reason::Settled)),
     ];
     let request = |(number, (kind, reason))| {
         let deadline = (number > 0).then_some(Timestamp::MAX);

@@ -4,8 +4,8 @@
 use meridian_api::pb;
 use meridian_model::limits::{PAGE_ROWS, SMALL_READ_WALLETS};
 use meridian_model::{
-    Failure, Found, Identity, Invalid, LEGS_MAX, Position, Reply, Request, Rows, Scan, Sharding,
-    Verdict, WalletId,
+    Failure, Found, Identity, Invalid, PLANNED_LEGS_MAX, Position, Reply, Request, Rows, Scan,
+    Sharding, Verdict, WalletId,
 };
 use meridian_time::Timestamp;
 use tonic::Status;
@@ -94,7 +94,7 @@ pub async fn draws(
 ) -> Result<pb::DrawsReply, Status> {
     let Position { timestamp: at, identity: by } = by.unwrap_or_default().try_into()?;
     let (group, scan) = (sharding.group_of(wallet), Scan::Draws { wallet, by });
-    let request = Request::Scan { group, at, scan, limit: LEGS_MAX as u32 };
+    let request = Request::Scan { group, at, scan, limit: PLANNED_LEGS_MAX as u32 };
     match caller.ask_within(request, deadline, seen).await {
         Reply::Page(page) => {
             let Rows::Draws(draws) = page.rows else { panic!("a page of draws has other rows") };

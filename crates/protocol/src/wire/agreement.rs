@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Draw, GroupId, Identity, LEGS_MAX, Leg, Position, Sharding, WalletId};
+use meridian_model::{
+    Draw, GroupId, Identity, Leg, PLANNED_LEGS_MAX, Position, Sharding, WalletId,
+};
 use meridian_time::Timestamp;
 
 use super::validation::is_stamp;
@@ -207,12 +209,12 @@ impl AgreementMessage {
             }
             Self::Reserved { hold, amounts } => {
                 is_ours(*hold)
-                    && amounts.len() <= LEGS_MAX
+                    && amounts.len() <= PLANNED_LEGS_MAX
                     && amounts.values().flatten().all(|&it| it >= 0)
             }
             Self::FindLegs(LegsQuestion { position, legs, .. }) => {
                 is_stamp(position.timestamp)
-                    && legs.len() <= LEGS_MAX
+                    && legs.len() <= PLANNED_LEGS_MAX
                     && legs.iter().all(|it| sharding.group_of(it.wallet) == recipient)
             }
             Self::FoundLegs { .. }

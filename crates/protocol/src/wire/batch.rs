@@ -356,8 +356,8 @@ impl Prepare {
 #[cfg(test)]
 mod tests {
     use meridian_model::{
-        Action, AskedLeg, Expiry, Kind, LEGS_MAX, MEMO_BYTES_MAX, Operation, Plan, Step, Transfer,
-        scatter,
+        Action, AskedLeg, Expiry, Kind, MEMO_BYTES_MAX, Operation, PLANNED_LEGS_MAX, Plan, Step,
+        Transfer, scatter,
     };
 
     use super::*;
@@ -452,7 +452,7 @@ mod tests {
 
     #[test]
     fn the_longest_prepares_fit_the_table_of_sizes_and_a_full_batch_of_them_fits_a_message() {
-        for legs in [1, NARROW_LEGS_MAX, NARROW_LEGS_MAX + 1, LEGS_MAX] {
+        for legs in [1, NARROW_LEGS_MAX, NARROW_LEGS_MAX + 1, PLANNED_LEGS_MAX] {
             let (mut batch, mut bytes) = (Batch::new(PrepareHead::default()), vec![]);
             longest_prepare(legs).put(&mut bytes, &mut Stamped::default());
             assert!(bytes.len() <= prepare_bytes(legs), "{legs} legs take {}", bytes.len());

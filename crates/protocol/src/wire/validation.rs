@@ -6,7 +6,7 @@
 use meridian_model::section::SECTION_ROWS_MAX;
 use meridian_model::{
     Action, GroupId, GroupPlan, Identity, LEGS_MAX, Leg, NamedWallet, OPEN_WALLETS_MAX, Operation,
-    Plan, READ_WALLETS_MAX, Sharding, Transfer, WalletId,
+    PLANNED_LEGS_MAX, Plan, READ_WALLETS_MAX, Sharding, Transfer, WalletId,
 };
 use meridian_time::Timestamp;
 
@@ -212,7 +212,7 @@ pub(super) fn is_stamp(timestamp: Timestamp) -> bool {
 
 #[inline]
 fn are_in_form(legs: &[Leg]) -> bool {
-    (1..=LEGS_MAX).contains(&legs.len())
+    (1..=PLANNED_LEGS_MAX).contains(&legs.len())
         && legs.is_sorted_by(|one, next| one.wallet < next.wallet)
         && legs.iter().all(|leg| leg.change != i64::MIN)
 }
@@ -269,6 +269,7 @@ fn is_whole(transfer @ Transfer { identity, legs, memo, .. }: &Transfer) -> bool
         return request_of(transfer, operation).as_ref() == Some(transfer);
     }
     are_in_form(legs)
+        && legs.len() <= LEGS_MAX
         && memo.check().is_ok()
         && legs.iter().map(|leg| i128::from(leg.change)).sum::<i128>() == 0
         && legs.iter().any(|leg| leg.change < 0)

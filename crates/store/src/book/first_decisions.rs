@@ -9,7 +9,7 @@ use std::ops::Range;
 use meridian_engine::{Decision, PackedDecision};
 use meridian_model::limits::journal_rows;
 use meridian_model::packing::Unpacker;
-use meridian_model::{LEGS_MAX, Position};
+use meridian_model::{PLANNED_LEGS_MAX, Position};
 use meridian_time::Timestamp;
 
 use crate::codec;
@@ -62,7 +62,7 @@ impl FirstDecisions {
         }
         // If the count is malformed, decoding says so later.
         let legs = Unpacker(decision.content).leg_count();
-        let rows = journal_rows(legs.map_or(0, |legs| LEGS_MAX.min(legs as usize)));
+        let rows = journal_rows(legs.map_or(0, |legs| PLANNED_LEGS_MAX.min(legs as usize)));
         let start = self.bytes.len();
         codec::put_decision(&mut self.bytes, decision);
         self.kept.push(Kept { position: decision.position, bytes: start..self.bytes.len(), rows });

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use meridian_engine::{Paged, PagingIn, Read, Slot, TallyRange, tallied_wallets};
 use meridian_model::{
-    Identity, LEGS_MAX, PAGE_ROWS_MAX, POSTINGS_WALLETS_MAX, Position, Scan, WalletId,
+    Identity, PAGE_ROWS_MAX, PLANNED_LEGS_MAX, POSTINGS_WALLETS_MAX, Position, Scan, WalletId,
 };
 use meridian_time::Timestamp;
 use parking_lot::Mutex;
@@ -74,7 +74,7 @@ fn read_original(
     };
     let range =
         TallyRange::drawn_from(Position { timestamp: decision.outcome.timestamp, identity });
-    runs.tallies(&range, LEGS_MAX, marks, patience, |_, _| ())
+    runs.tallies(&range, PLANNED_LEGS_MAX, marks, patience, |_, _| ())
 }
 
 /// Returns how many lines it has found.

@@ -6,15 +6,20 @@ use meridian_sim::Weather;
 use super::*;
 use crate::story::{Ending, SECOND, Story};
 
-/// The capture would touch 1,001 wallets, until another has emptied one of those that are held.
+/// The capture is over the limit on wide draws, until a burst of voids has been paid for.
 #[test]
 fn a_copy_of_a_request_is_not_planned_again_while_its_rejection_is_being_logged() -> Ending {
     let mut story = Story::begin(1)?;
-    let ([outsider], [shop, held @ ..]) = (story.open(0, [0]), story.open(1, [10; LEGS_MAX]));
+    let ([outsider], [shop, held @ ..]) = (story.open(0, [0]), story.open(1, [1_000; LEGS_MAX]));
     let all = Vec::from_iter(held.iter().map(|&it| (it, -10)).chain([(shop, 9_990)]));
-    let placed = story.apply(shop, hold(&all, SECOND * 1_000));
-    assert_eq!(story.verdict(placed), Verdict::Confirmed);
-    let hold = story.identity(placed);
+    let [hold, voided @ ..] = [(); 41].map(|()| {
+        let placed = story.apply(shop, hold(&all, SECOND * 1_000));
+        assert_eq!(story.verdict(placed), Verdict::Confirmed);
+        story.identity(placed)
+    });
+    story.wait(SECOND)?;
+    voided.into_iter().for_each(|hold| _ = story.apply(shop, Kind::Void { hold }));
+    story.wait(ms(2))?;
 
     let ([_, followers @ ..], [front, ..]) = (story.nodes(0), story.nodes(2));
     for node in followers {
@@ -22,18 +27,14 @@ fn a_copy_of_a_request_is_not_planned_again_while_its_rejection_is_being_logged(
     }
     let weather = Weather { repeated: 100, delay: ms(600), ..Weather::default() };
     story.world.inject(Fault::Weather { weather, length: ms(10) });
-    let kind = capture(hold, &[(held[0], -10), (outsider, 10)], false);
+    let kind = capture(hold, &[(held[0], -10), (outsider, 10)], true);
     let request = Transfer::of_kind(1, Some(outsider), kind, None, "".into()).unwrap();
     let once = story.world.ask(Endpoint { node: front, lane: 0 }, Request::Transfer(request));
-    story.wait(ms(10))?;
-    story.apply(shop, capture(hold, &[(held[1], -10), (shop, 10)], true));
 
-    assert_eq!(
-        story.reply(once.unwrap()),
-        Reply::Failed(Invalid::LegCount { count: 1_001 }.into())
-    );
+    let over = Refusal::OverLimit(meridian_model::limits::Limit::WideTransfers);
+    assert_eq!(story.reply(once.unwrap()), Reply::Failed(over.into()));
     story.wait(SECOND * 5)?;
-    assert_eq!(story.balances(&[outsider, shop]), [0, 20]);
+    assert_eq!(story.balances(&[outsider, held[0]]), [0, 1_000]);
     Ok(())
 }
 
