@@ -3,7 +3,8 @@
 //! The first letter names the form, and fixed-width hexadecimal follows. Form `p` is only a position, which
 //! is for a row with no loss below it, and release 0.3.0 gave it to all rows.
 //! Form `f` adds the groups that were read, as a partition of the feed, and the
-//! digest of their losses. Both end in a checksum that is seeded by the cluster's id.
+//! digest of their losses. Form `e` is that for an event which has the place of a watermark.
+//! All end in a checksum that is seeded by the cluster's id.
 //! So a cursor that was cut short, altered or made by another cluster is refused, and never misread.
 
 use std::fmt;
@@ -19,6 +20,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub struct Cursor {
     position: Position,
     feed: Option<(Partition, History)>,
+    /// See [`Query::is_before_watermark`].
+    is_before_watermark: bool,
     checksum: u32,
 }
 
@@ -108,19 +111,29 @@ impl Cursors {
 
     /// Where this feed starts.
     pub fn of_feed(self, query: Query) -> Cursor {
-        self.sealed(
-            query.after,
-            query.history.map(|history| (query.origin.unwrap_or(query.partition), history)),
-        )
+        let feed = query.history.map(|history| (query.origin.unwrap_or(query.partition), history));
+        self.sealed_with(query.after, feed, query.is_before_watermark && feed.is_some())
     }
 
     fn sealed(self, position: Position, feed: Option<(Partition, History)>) -> Cursor {
+        self.sealed_with(position, feed, false)
+    }
+
+    fn sealed_with(
+        self,
+        position: Position,
+        feed: Option<(Partition, History)>,
+        is_before_watermark: bool,
+    ) -> Cursor {
         let seed = self.seed ^ feed.map_or(0, feed_word);
-        Cursor { position, feed, checksum: xxh3_64_with_seed(&bytes_of(position), seed) as u32 }
+        let sum = xxh3_64_with_seed(&bytes_of(position), seed) as u32;
+        let checksum = if is_before_watermark { !sum } else { sum };
+        Cursor { position, feed, is_before_watermark, checksum }
     }
 
     pub fn checked(self, cursor: Cursor) -> Result<Cursor, Invalid> {
-        let is_ours = self.sealed(cursor.position, cursor.feed) == cursor;
+        let is_ours =
+            self.sealed_with(cursor.position, cursor.feed, cursor.is_before_watermark) == cursor;
         if is_ours { Ok(cursor) } else { Err(Invalid::Cursor) }
     }
 
@@ -137,7 +150,8 @@ impl Cursors {
             it.0 != partition && it.1 != History(0) || statements_history(it.1).is_some()
         });
         let (history, origin) = (cursor.feed.map(|it| it.1), origin.map(|it| it.0));
-        Ok(Query { partition, after, history, origin, until: None })
+        let is_before_watermark = cursor.is_before_watermark;
+        Ok(Query { partition, after, history, origin, until: None, is_before_watermark })
     }
 }
 
@@ -157,7 +171,11 @@ impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         // A feed makes one for every event, and padded formatting writes each zero by itself.
         let mut text = String::with_capacity(89);
-        text.push(if self.feed.is_some() { 'f' } else { 'p' });
+        text.push(match self.feed {
+            None => 'p',
+            Some(_) if self.is_before_watermark => 'e',
+            Some(_) => 'f',
+        });
         let feed = self.feed.map(|feed| feed_word(feed).to_be_bytes());
         let bytes = bytes_of(self.position).into_iter().chain(feed.into_iter().flatten());
         bytes.chain(self.checksum.to_be_bytes()).for_each(|byte| {
@@ -177,7 +195,7 @@ impl FromStr for Cursor {
             let field = |from, to| u128::from_str_radix(digits.get(from..to)?, 16).ok();
             let feed = match (form, digits.len()) {
                 ("p" | "P", 72) => None,
-                ("f" | "F", 88) => Some((
+                ("f" | "F" | "e" | "E", 88) => Some((
                     Partition::new(field(64, 68)? as u32, field(68, 72)? as u32)?,
                     History(field(72, 80)? as u32),
                 )),
@@ -186,7 +204,9 @@ impl FromStr for Cursor {
             let identity = Identity { owner: field(16, 32)? as u64, id: field(32, 64)? };
             let timestamp = Timestamp::from_nanos(field(0, 16)? as i64);
             let checksum = field(digits.len() - 8, digits.len())? as u32;
-            Some(Self { position: Position { timestamp, identity }, feed, checksum })
+            let (position, is_before_watermark) =
+                (Position { timestamp, identity }, form.eq_ignore_ascii_case("e"));
+            Some(Self { position, feed, is_before_watermark, checksum })
         };
         parse().ok_or(Invalid::Cursor)
     }
@@ -234,6 +254,17 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn an_event_at_the_place_of_a_watermark_has_a_cursor_of_its_own() {
+        let cursors = Cursors::of_cluster("a1");
+        let after = Query { history: Some(History(0)), ..Query::after_time(Timestamp::MAX) };
+        let before = Query { is_before_watermark: true, ..after };
+        let read = |text: &str| cursors.feed_after(text.parse()?, Partition::WHOLE);
+        let texts = [before, after].map(|it| cursors.of_feed(it).to_string());
+        assert_eq!([read(&texts[0]), read(&texts[1])], [Ok(before), Ok(after)]);
+        assert_eq!(read(&texts[0].replacen('e', "f", 1)), Err(Invalid::Cursor));
     }
 
     #[test]

@@ -75,22 +75,40 @@ pub struct Query {
     pub origin: Option<Partition>,
     /// The feed ends with this watermark.
     pub until: Option<Timestamp>,
+    /// The event at `after` has the highest owner and id, and so the place of a watermark that is yet to come.
+    pub is_before_watermark: bool,
 }
 
 impl Query {
     /// Every event above this timestamp, for ever.
     pub fn after_time(timestamp: Timestamp) -> Self {
         let after = Position::end_of(timestamp);
-        Self { partition: Partition::WHOLE, after, history: None, origin: None, until: None }
+        let (history, origin, until) = (None, None, None);
+        Self {
+            partition: Partition::WHOLE,
+            after,
+            history,
+            origin,
+            until,
+            is_before_watermark: false,
+        }
     }
 
     /// What is left once `event` has been handled.
     pub fn resumed(self, event: &Event) -> Self {
-        Self { after: event.position, history: Some(event.history), origin: None, ..self }
+        let (after, history) = (event.position, Some(event.history));
+        let is_before_watermark =
+            after == Position::end_of(after.timestamp) && !matches!(event.kind, Kind::Complete);
+        Self { after, history, origin: None, is_before_watermark, ..self }
     }
 
     pub fn is_finished(&self) -> bool {
         self.until.is_some_and(|until| self.after >= Position::end_of(until))
+            && !self.lacks_only_its_watermark()
+    }
+
+    pub fn lacks_only_its_watermark(&self) -> bool {
+        self.is_before_watermark && self.until == Some(self.after.timestamp)
     }
 }
 

@@ -117,6 +117,12 @@ impl Feed {
 
     /// The next events, in order. After an error the feed is over.
     pub fn take(&mut self) -> Result<Vec<Event>, Invalid> {
+        if self.rest.lacks_only_its_watermark() {
+            let history = self.rest.history.unwrap_or_default();
+            let last = Event { position: self.rest.after, history, kind: Kind::Complete };
+            self.rest = self.rest.resumed(&last);
+            return Ok(vec![last]);
+        }
         let known = std::mem::replace(&mut self.known_sources, self.sources.len());
         if 0 < known && known < self.known_sources {
             self.new_sources += 1;

@@ -140,12 +140,12 @@ fn a_feed_waits_for_the_present_once_for_all_the_pages_that_are_safe() {
     }
 }
 
-/// That event's place, and so its cursor, is also the watermark's.
+/// That event's place is also the watermark's.
 #[test]
-#[should_panic(expected = "the feed ends with no watermark")]
-fn known_bug_a_feed_that_resumes_from_the_highest_owner_and_id_lacks_its_last_watermark() {
+fn a_feed_that_resumes_from_the_highest_owner_and_id_ends_with_one_watermark() {
     let last = Event { position: Position::end_of(END), ..event(u64::MAX, END.as_nanos()) };
     let (query, groups) = (Query::after_time(Timestamp::ZERO), [GroupEvents::default()]);
     let rest = read(query.resumed(&last), &groups).unwrap();
-    assert!(rest.iter().any(|it| it.kind == Kind::Complete), "the feed ends with no watermark");
+    assert_eq!(rest, [Event::new(last.position, Kind::Complete)]);
+    assert_eq!(read(query.resumed(&rest[0]), &groups), Ok(vec![]));
 }
