@@ -100,10 +100,9 @@ fn a_debit_that_needs_a_stuck_credit_holds_up_nobody_and_is_paid_by_a_top_up() {
     assert_eq!(shop.outcomes()[0].reason, None);
 }
 
-/// The group has logged nothing since the credit, which therefore does not count as old.
+/// The group has logged nothing since the credit.
 #[test]
-#[should_panic(expected = "it waited for")]
-fn known_bug_a_debit_rides_on_a_stuck_credit_in_an_idle_group() {
+fn no_debit_rides_on_a_stuck_credit_in_an_idle_group() {
     let mut shop = Shop::open();
     shop.strand_payment(100);
     shop.keep_sending(pay(&shop.legs(1_050)));
