@@ -9,4 +9,7 @@
 
 **The tests** are in `crates/cli/tests/cluster/lost_ends.rs`.
 
-**What is left.** A lost draw does not say what ended the hold. So one whose replacement was lost is called `voided`, as `known_bug_a_hold_whose_replacement…` shows. The payer's group would have to list the new hold's id with the draw.
+## A lost replacement passed for a void
+A lost draw did not say what had ended the hold. Now the note of a replacement marks the end on a second wallet, where a void or capture marks it only on the owner. So it travels through lists, checkpoints and backups with no new record.
+The new hold's id is that of the owner's half-applied mark with the same timestamp, and is left out if there are several. A replacement that 0.5.0 noted has no such sign, and nothing is left to tell it by.
+The test is `a_hold_whose_replacement_was_lost…`. It costs at most one more row in each note of a replacement.

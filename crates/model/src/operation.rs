@@ -277,7 +277,7 @@ pub struct Draw {
 
 impl Draw {
     /// A void or final capture sets this bit in its amount for the hold's owner. So whatever keeps or carries
-    /// a draw has the hold's end too.
+    /// a draw has the hold's end too. In a note, a replacement sets it for one more wallet.
     pub const ENDS_HOLD: i64 = i64::MIN;
 
     pub fn taken(self) -> i64 {

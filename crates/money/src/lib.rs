@@ -21,6 +21,6 @@ mod wallet;
 
 pub use funds::{Fit, Funds, SMALL_CREDITS, Undecided, fits_any_terms};
 pub use limits::{Allowance, Used, is_within_limits_at_a_glance};
-pub use original::{Original, draws};
+pub use original::{Original, draws, noted_draws};
 pub use plan::{Planned, plan};
 pub use wallet::{ActionKind, forbids};

@@ -44,6 +44,18 @@ pub fn draws(transfer: &Transfer) -> impl Iterator<Item = Draw> {
     })
 }
 
+/// The same, as the groups that [note](Transfer::needs_note) it keep it. A replacement marks the hold's end on
+/// a second wallet too, so that a group which has lost the replacement can tell it from a void.
+pub fn noted_draws(transfer: &Transfer) -> Vec<(WalletId, i64)> {
+    let mut amounts = BTreeMap::from_iter(draws(transfer).map(|it| (it.wallet, it.amount)));
+    if let Some(Kind::Replace { hold, .. }) = transfer.kind()
+        && let Some(second) = transfer.legs.iter().find(|leg| leg.wallet != hold.owner)
+    {
+        *amounts.entry(second.wallet).or_default() |= Draw::ENDS_HOLD;
+    }
+    amounts.into_iter().collect()
+}
+
 impl Original {
     /// Of an operation that was confirmed at `timestamp`, and whose owner's wallet holds `currency`.
     pub fn new(transfer: &Transfer, timestamp: Timestamp, currency: Currency) -> Option<Self> {
@@ -106,11 +118,11 @@ impl Original {
         self.drawn.is_empty() && !self.has_ended
     }
 
-    /// `total` is as for [`Self::infer_end`].
+    /// `total` is as for [`Self::infer_end`]. `replacement` is set if it has one, with the id if that is known.
     pub fn remainder(
         &self,
         total: i64,
-        replaced_by: Option<TransferId>,
+        replacement: Option<Option<TransferId>>,
         at: Timestamp,
     ) -> Remainder {
         let Some(expiry) = self.expiry else {
@@ -124,7 +136,7 @@ impl Original {
         let paid = total.wrapping_sub(self.released());
         let has_paid = paid != 0 || self.drawn.keys().any(|&it| self.change_of(it) > 0);
         let state = match self.is_settled() {
-            true if replaced_by.is_some() => HoldState::Replaced,
+            true if replacement.is_some() => HoldState::Replaced,
             true if has_paid => HoldState::Captured,
             true => HoldState::Voided,
             false if at > expiry => HoldState::Expired,
@@ -137,7 +149,7 @@ impl Original {
         let has_sum = self.debits().is_sorted_by(|one, next| one.currency == next.currency)
             && self.debits().try_fold(0, |sum: i64, it| sum.checked_sub(it.change)).is_some();
         let (captured, legs) = (has_sum.then_some(paid), self.debits().map(of).collect());
-        Remainder { hold_state: Some(state), replaced_by, captured, legs }
+        Remainder { hold_state: Some(state), replaced_by: replacement.flatten(), captured, legs }
     }
 
     pub fn leg_count(&self) -> usize {

@@ -11,7 +11,7 @@ fn state_of_the_hold(cluster: &Cluster) -> Value {
 }
 
 /// Wallet 1 is the shop. `ending` may name its customer as `PAYER`.
-fn state_after_losing(ending: &str) -> Value {
+fn lose(ending: &str) -> Cluster {
     let (mut cluster, [one, two, survivor], payer) = start_with_groups_apart();
     cluster.run(&format!("hold --id 1 --owner 1 --expires 7d {payer}:-50 1:50")).succeeds();
     crate::migration::assert_digests_agree(&cluster.fleet);
@@ -20,19 +20,26 @@ fn state_after_losing(ending: &str) -> Value {
     cluster.run("audit --transfers").succeeds();
     write_off(&mut cluster, [&one, &two], &survivor);
     cluster.pay(9, &[(1, -1), (payer, 1)]);
-    state_of_the_hold(&cluster)
+    cluster
 }
 
 #[test]
 fn a_hold_whose_void_was_lost_is_not_called_captured() {
-    assert_eq!(state_after_losing("void --id 2 --hold 1:1"), "voided");
+    assert_eq!(state_of_the_hold(&lose("void --id 2 --hold 1:1")), "voided");
 }
 
 #[test]
-#[should_panic(expected = "left: String(\"voided\")")]
-fn known_bug_a_hold_whose_replacement_was_lost_is_called_voided() {
-    let replacement = "hold --id 2 --replaces 1:1 --expires 7d PAYER:-70 1:70";
-    assert_eq!(state_after_losing(replacement), "replaced");
+fn a_hold_whose_replacement_was_lost_is_called_replaced_after_a_restore_too() {
+    let assert_is_replaced = |cluster: &Cluster| {
+        let found = cluster.run("lookup --owner 1 --id 1 --timeout 2m --json").json();
+        assert_eq!([&found["hold_state"], &found["replaced_by"]], ["replaced", "2"], "{found}");
+    };
+    let cluster = lose("hold --id 2 --replaces 1:1 --expires 7d PAYER:-70 1:70");
+    assert_is_replaced(&cluster);
+    let place = tempfile::tempdir().unwrap();
+    cluster.run(&format!("backup --to {}", place.path().display())).succeeds();
+    drop(cluster);
+    assert_is_replaced(&restore(place.path(), ""));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::feed::Loss;
-use meridian_model::{Draw, DrawNote, GroupId, Identity, Position, WalletId};
+use meridian_model::{Draw, DrawNote, GroupId, Identity, Position, TransferId, WalletId};
 use meridian_protocol::ports::{Book, Decision, Disagreement, Reconciling, Serial, Slot};
 use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
@@ -205,10 +205,25 @@ impl Agreement {
 
     /// The draws on this original that the group has lost.
     pub fn lost_draws_on(&self, original: Position) -> impl Iterator<Item = Draw> {
+        self.dated_lost_draws_on(original).map(|it| it.1)
+    }
+
+    fn dated_lost_draws_on(&self, original: Position) -> impl Iterator<Item = (Timestamp, Draw)> {
         let later = self.lost_draws.range((original.identity, 0, Timestamp::ZERO)..);
         let all = later.take_while(move |(key, _)| key.0 == original.identity);
         all.filter(move |(key, _)| key.2 > original.timestamp)
-            .map(|(&(original, wallet, _), &amount)| Draw { original, wallet, amount })
+            .map(|(&(original, wallet, at), &amount)| (at, Draw { original, wallet, amount }))
+    }
+
+    /// Set if the group has lost a replacement of this hold. It has the new hold's id, unless another lost
+    /// operation of that owner shares its timestamp.
+    pub fn lost_replacement_of(&self, hold: Position) -> Option<Option<TransferId>> {
+        let owner = hold.identity.owner;
+        let mut draws = self.dated_lost_draws_on(hold);
+        let (at, _) = draws.find(|(_, it)| it.ends_hold() && it.wallet != owner)?;
+        let own = Identity { owner, id: 0 }..=Identity { owner, id: TransferId::MAX };
+        let mut ids = self.half_applied.range(own).filter(|it| *it.1 == at).map(|it| it.0.id);
+        Some(ids.next().filter(|_| ids.next().is_none()))
     }
 
     pub fn has_lost_draw_since(&self, identity: Identity, stamp: Timestamp) -> bool {

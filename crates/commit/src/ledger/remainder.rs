@@ -24,17 +24,17 @@ impl<B: Book> Ledger<B> {
         for draw in self.state.agreement.lost_draws_on(placed) {
             drawn = drawn.wrapping_add(draw.taken());
         }
-        let mut replaced_by = None;
+        let mut replacement = self.state.agreement.lost_replacement_of(placed);
         if original.expiry.is_some()
             && !original.is_untouched()
             && let Some((key, _)) = self.book.tallies(&TallyRange::replacement_of(placed), 1)?.pop()
             && let Some(Tally::Replaced { by, .. }) = Tally::of(key)
         {
-            replaced_by = Some(by);
+            replacement = Some(Some(by));
         }
         let newest = if original.is_untouched() { at } else { self.book.ceiling(slot).max(at) };
         Ok(Some(Box::new(RecentRemainder {
-            remainder: original.remainder(drawn, replaced_by, at),
+            remainder: original.remainder(drawn, replacement, at),
             newest,
         })))
     }

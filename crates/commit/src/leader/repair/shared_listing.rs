@@ -44,7 +44,7 @@ impl<B: Book> Leader<'_, B> {
     pub(crate) fn note_for(&self, plan: &GroupPlan) -> Option<DrawNote> {
         let draw =
             plan.draw.as_ref().filter(|it| it.needs_note(self.group(), self.ledger.sharding))?;
-        let amounts = meridian_money::draws(draw).map(|it| (it.wallet, it.amount)).collect();
+        let amounts = meridian_money::noted_draws(draw);
         let original = draw.original().filter(|_| self.makes_repairs() || self.was_noted(draw))?;
         Some(DrawNote { original, amounts })
     }
