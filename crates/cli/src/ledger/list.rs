@@ -25,8 +25,10 @@ use crate::common::table;
 
 pub const ADVICE: &str = "After a write-off or a restore, `meridian audit --transfers` names the \
     transfers that are half applied. Otherwise stop payments, keep every data folder, and report this.";
-const REPAIR: &str =
-    "Each needs a correcting transfer: see the runbook's \"Half-applied transfers\".";
+const REPAIR: &str = "Each leg that was not posted late needs a correcting transfer: see the \
+    runbook's \"Half-applied transfers\".";
+const ONLY_LATE: &str = "legs were posted late\nThe money is right, so correct nothing. Only \
+    snapshots between the two times are wrong.";
 
 #[derive(clap::Args)]
 struct PeriodArgs {
@@ -189,7 +191,7 @@ pub struct Audit {
 
 impl Audit {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (client, _) = self.session.connect(Role::Auditor)?;
+        let (client, cluster) = self.session.connect(Role::Auditor)?;
         let at = self.session.explain(read_at(self.at, &client).await)?;
         let adds_up;
         if self.balances {
@@ -213,14 +215,20 @@ impl Audit {
             let period = Period { until: at, ..self.session.explain(period)? };
             let bar =
                 progress("{spinner} compared {human_pos} legs and postings in {elapsed}{msg}");
-            let found = half_applied::find(&client, period, &bar).await;
+            let found = async {
+                let (audit, mut list) = half_applied::find(&client, period, &bar).await?;
+                list.mark_late_legs(&client, cluster.sharding(), period.after, &bar).await?;
+                Ok((audit, list))
+            };
+            let found = found.await;
             bar.finish_and_clear();
             let (audit, half_applied) = self.session.explain(found)?;
             let found = Compared { totals: audit.into(), half_applied };
             self.session
                 .output
                 .print(&found, |it| format!("{}\n{}", it.totals, it.half_applied))?;
-            ensure!(found.half_applied.is_empty(), "transfers are half applied\n{REPAIR}");
+            ensure!(!found.half_applied.needs_correcting(), "transfers are half applied\n{REPAIR}");
+            ensure!(found.half_applied.is_empty(), ONLY_LATE);
             adds_up = found.totals.adds_up;
         } else {
             let bar = progress("{spinner} adding up, {elapsed}");

@@ -177,3 +177,19 @@ fn a_restored_transfer_is_confirmed_only_if_its_lost_leg_was_posted_late() {
         }
     }
 }
+
+#[test]
+fn an_audit_asks_to_correct_no_leg_that_was_posted_late() {
+    let place = back_up(Torn { shows_lost_hold: true });
+    let new = restore(place.path(), "--shards 3");
+    let whole = new.run("audit --transfers --timeout 2m").said();
+    // This period has only the late postings, and not their transfers.
+    let later = new.run(&format!("audit --transfers --after {} --at {}", after(50), after(89)));
+    let later = later.fails(1, "correct nothing");
+    for payee in PAYEES {
+        let count = |what| whole.matches(&format!("{what}: {payee}:+9")).count();
+        let counts = ["not posted", "not in the journal", "needs no correction"].map(count);
+        assert_eq!(counts, if is_posted_late(&payee) { [0, 0, 2] } else { [1, 0, 0] }, "{whole}");
+    }
+    assert!(!later.contains("not in the journal"), "{later}");
+}
