@@ -35,20 +35,26 @@ Under `peak`, all of `Ledger::apply`, in which the sums are added, was 2.9% of t
 - Transfers are taken between a restored group's election and its first comparison. A resend in that time paid twice, until [a check after each restart](bugs/resend-to-a-restored-group.md) was added.
 - A Prepare whose owner is down pins its group's safe time, and that group is not compared until the owner is back.
 - A loss that shares nothing with another group, or that all groups made at one point of their common history, is not seen.
-- A group that begins its sums again forgives all that came before. So a restore is missed if a write-off of either group comes before their first comparison.
+- A group that begins its sums again forgives all that came before. So its own restore is missed if it is also written off, though it then reconciles.
   So it is too if a group that has skipped terms before is restored, and skips past a lost term before it has compared.
 - With 2,000 groups a lap takes 250 s. A restored group is found at once only if it has lost something that it shared with its first 64 peers.
 - By argument: if B is written off between A's backup and A's restore, A takes B's new sums as a baseline. Only B stops, and A does not reconcile.
 
 ## A write-off that hides a rollback
-`known_bug_a_write_off_hides_that_another_group_was_put_back` shows it: A is put back while P waits for a write-off, and P keeps transfers whose legs A has lost. If A owned them, the check after a restart finds that before any resend. These were weighed, and none was built:
+A is put back while P waits for a write-off, and P keeps transfers whose legs A has lost. P begins its sums again, and A took the difference for P's. `a_write_off_does_not_hide…` tells that story.
 
-| option | why not |
+| option | verdict |
 |---|---|
 | P keeps its old sums, and sends them as of its loss | A deposed survivor's tail can commit what A has aborted, below that time. A would stop for an operator after a plain write-off. |
 | P sends the newest second in which the two posted together | The same false alarm, and it misses a rollback within a second. |
 | A reconciles with P whenever it has restarted since they last agreed | Every power cut with a write-off would make healthy groups read-only. |
-| P names the newest attempt that it confirmed with a leg in A, which A's log must have seen | It is exact, whether A committed or aborted. P must find it in its journal for each peer, and it needs a model and a frame. This is the one to build. |
+| P names the newest attempt that it confirmed with a leg in A | Any later Prepare of P's makes A's log pass that test. |
+| **A has P list its transfers from A's restart on, before it takes the new baseline** | Chosen. It is the listing of reconciling, so it needs no new message, and A goes on paying meanwhile. |
+
+A logs its safe time at each restart, since all that old disks can have lost is above that. It also runs the check of a restart at once, for the transfers that it owned itself.
+P logs a Commit only once its Begin and every vote are committed. So a tail of P's holds no commit that A lacks, and a finding means that the two really differ. No model has this rule: it rests on that argument, and on `lost_legs.pml` for what a missing posting proves.
+
+**The cost.** One record and 8 bytes for each of the last 64 restarts. After a write-off, P reads its journal from each restarted peer's restart up to their last common transfer, unless they have logged a baseline since.
 
 ## The attack
 It found one way to stop healthy groups, after the [write-off of a third](half-applied.md#the-attack-groups-that-were-not-written-off), which is mended. These were checked by reading, and gave nothing:

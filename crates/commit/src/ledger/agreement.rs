@@ -92,6 +92,8 @@ pub enum AgreementRecord {
     PeerParted {
         peer: GroupId,
     },
+    /// Since format 29. It follows [`Self::Restarted`], and keeps the safe time at which the log had ended.
+    LogResumed,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -143,7 +145,13 @@ pub struct Agreement {
     /// See [`AgreementRecord::PeerLoss`].
     #[borsh(skip)]
     pub peer_losses: BTreeMap<GroupId, u64>,
+    /// The safe times of the last restarts, oldest first. If one was from old disks, all that it lost is above its time.
+    #[borsh(skip)]
+    restarts: Vec<Timestamp>,
 }
+
+/// A pair has compared its sums long before a group has restarted so often.
+const RESTARTS_KEPT: usize = 64;
 
 impl Agreement {
     /// A checkpoint of format 24 ends before it. It begins with the number of its parts.
@@ -172,14 +180,17 @@ impl Agreement {
             (agreement.noted_late, agreement.repairs, agreement.peer_losses) =
                 BorshDeserialize::deserialize_reader(reader)?;
         }
+        if parts >= [8] {
+            agreement.restarts = Vec::deserialize_reader(reader)?;
+        }
         Ok(agreement)
     }
 
     pub fn write(&self, writer: &mut impl io::Write) -> io::Result<()> {
         let Self { unchecked, lost_draws, unposted, overreleased, posted_late, .. } = self;
-        (7u8, self, unchecked, lost_draws, unposted, overreleased, posted_late)
+        (8u8, self, unchecked, lost_draws, unposted, overreleased, posted_late)
             .serialize(writer)?;
-        (&self.noted_late, &self.repairs, &self.peer_losses).serialize(writer)
+        (&self.noted_late, &self.repairs, &self.peer_losses, &self.restarts).serialize(writer)
     }
 
     pub fn pair(&self, peer: GroupId) -> Pair {
@@ -188,7 +199,18 @@ impl Agreement {
 
     /// False only if nothing above this time was posted together with `peer`.
     pub fn may_have_posted(&self, peer: GroupId, after: Timestamp) -> bool {
-        timestamp_of(self.pair(peer).newest().max(self.known_from)) > after
+        self.last_posted_with(peer) > after
+    }
+
+    /// At or above all that was posted together with `peer`.
+    pub fn last_posted_with(&self, peer: GroupId) -> Timestamp {
+        timestamp_of(self.pair(peer).newest().max(self.known_from))
+    }
+
+    /// The safe time of the first restart that no logged comparison with `peer` vouches for.
+    pub fn first_restart_unseen_by(&self, peer: GroupId) -> Option<Timestamp> {
+        let agreed = timestamp_of(self.pair(peer).baseline.at.max(self.valid_from));
+        self.restarts.iter().copied().find(|&it| it >= agreed)
     }
 
     /// Whether another group has ever lost its legs of this transfer of ours.
@@ -385,6 +407,12 @@ impl<B: Book> Ledger<B> {
                 let settled = Serial { term: agreement.term, sequence: 0 };
                 agreement.unchecked.restart(self.state.next_serial.max(settled));
                 agreement.term = term;
+            }
+            AgreementRecord::LogResumed => {
+                if agreement.restarts.len() == RESTARTS_KEPT {
+                    agreement.restarts.remove(0);
+                }
+                agreement.restarts.push(safe_time);
             }
             AgreementRecord::Checked { peer } => agreement.unchecked.clear(peer),
             // It was on its way when a later record made it void.

@@ -1,7 +1,7 @@
 //! All of a group's disks are put back from copies. Nothing in that group shows it, but the others know more.
 
 use meridian_model::{Endpoint, Failure, GroupId, Reply, Verdict, WalletId};
-use meridian_sim::{Cut, Fault, Loss, Violation};
+use meridian_sim::{CallId, Cut, Fault, Loss, Violation};
 use meridian_time::Span;
 
 use crate::story::{Ending, SECOND, Story};
@@ -87,33 +87,50 @@ fn groups_that_were_resumed_notice_the_next_loss() -> Ending {
     Ok(())
 }
 
-/// Group 1 is put back to before two payments, while the payer's group waits for a write-off that keeps both.
-fn put_back_beside_a_write_off(is_put_back: bool) -> Result<Story, Violation> {
+/// Group 1 restarts, or is put back to before two payments, while group 0 waits for a write-off that keeps both.
+/// Bob is in group 1, and gets `change` from each.
+fn put_back_beside_a_write_off(
+    change: i64,
+    is_put_back: bool,
+) -> Result<(Story, CallId), Violation> {
     let mut story = Story::begin(1)?;
-    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [100]));
     back_up(&mut story, 1)?;
-    assert!(story.pays(&[(alice, -9), (bob, 9)]));
+    assert!(story.pays(&[(alice, -change), (bob, change)]));
     story.wait(SECOND * 3)?;
-    assert!(story.pays(&[(alice, -9), (bob, 9)]));
+    let payment = story.send(&[(alice, -change), (bob, change)]);
+    assert_eq!(story.verdict(payment), Verdict::Confirmed);
     story.wait(SECOND * 5)?;
     let [lost @ .., _] = story.nodes(0);
     story.stop(&lost);
     match is_put_back {
         true => put_back(&mut story, 1)?,
-        false => story.wait(SECOND * 3)?,
+        false => {
+            let nodes = story.nodes(1);
+            story.stop(&nodes);
+            story.start_all(&lost);
+        }
     }
     story.write_off(&lost)?;
     story.wait(SECOND * 15)?;
-    assert_eq!(story.balances(&[alice, bob]), [82, if is_put_back { 0 } else { 18 }]);
-    Ok(story)
+    let paid = if is_put_back { 0 } else { 2 * change };
+    assert_eq!(story.balances(&[alice, bob]), [100 - 2 * change, 100 + paid]);
+    Ok((story, payment))
 }
 
 #[test]
-#[should_panic(expected = "the loss goes unnoticed")]
-fn known_bug_a_write_off_hides_that_another_group_was_put_back() {
-    assert_eq!(peers(&put_back_beside_a_write_off(false).unwrap()), [None; 3]);
-    let story = put_back_beside_a_write_off(true).unwrap();
-    assert_eq!(peers(&story)[1], Some(0), "the loss goes unnoticed");
+fn a_write_off_does_not_hide_that_another_group_was_put_back() -> Ending {
+    for change in [9, -9] {
+        let (story, _) = put_back_beside_a_write_off(change, false)?;
+        assert_eq!((peers(&story), story.world.unsettled()), ([None; 3], None));
+        let (mut story, payment) = put_back_beside_a_write_off(change, true)?;
+        assert_eq!(peers(&story), [None, Some(0), None], "the loss goes unnoticed");
+        story.resume(1)?;
+        assert_eq!(story.repeat(payment), story.half_applied(payment));
+        story.wait(SECOND * 10)?;
+        assert_eq!((peers(&story), story.world.unsettled()), ([None; 3], None));
+    }
+    Ok(())
 }
 
 /// A power cut, after which the group has a new term.

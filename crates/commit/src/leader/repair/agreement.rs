@@ -369,7 +369,8 @@ impl<B: Book> Leader<'_, B> {
     fn answer_sum(&mut self, to: Endpoint, peer: GroupId, theirs: Sum) {
         let Some(ours) = self.sum_at(peer, theirs.at) else { return };
         // It may be from a leader that has been written off since, with commits that we have then aborted.
-        if !self.agree(peer, ours, theirs) && self.ledger.state.agreement.disagreement.is_none() {
+        let has_agreed = self.may_judge(peer, theirs) && self.agree(peer, ours, theirs);
+        if !has_agreed && self.ledger.state.agreement.disagreement.is_none() {
             self.leadership.repair.comparisons.ask(peer, theirs.at, true);
         }
         let message = self.agreement_message(AgreementMessage::Compared(ours));
@@ -379,17 +380,27 @@ impl<B: Book> Leader<'_, B> {
     /// Our own sum was final before the peer gave this one, so nothing that it has lost since can explain a difference.
     fn judge_answer(&mut self, peer: GroupId, theirs: Sum) {
         let Some(ours) = self.sum_at(peer, theirs.at) else { return };
-        if self.agree(peer, ours, theirs) {
+        let may_judge = self.may_judge(peer, theirs);
+        if may_judge && self.agree(peer, ours, theirs) {
             return;
         }
         // The question stays until the record is applied, so that the group does not pass for whole.
         match self.ledger.state.agreement.disagreement {
             None => {
                 self.leadership.repair.comparisons.ask(peer, theirs.at, true);
-                self.leadership.log_agreement(AgreementRecord::Disagreed { peer, at: theirs.at });
+                if may_judge {
+                    let record = AgreementRecord::Disagreed { peer, at: theirs.at };
+                    self.leadership.log_agreement(record);
+                }
             }
             Some(_) => self.leadership.repair.comparisons.asking.retain(|it| it.peer != peer),
         }
+    }
+
+    /// False while sums that the peer has begun again [may hide a loss of ours](super::rollback_check).
+    fn may_judge(&mut self, peer: GroupId, theirs: Sum) -> bool {
+        theirs.start <= self.ledger.state.agreement.pair(peer).baseline.their_start
+            || self.may_forgive(peer)
     }
 
     /// Returns whether the two differ by just what is expected, and if so takes note of it.
@@ -402,7 +413,9 @@ impl<B: Book> Leader<'_, B> {
             return false;
         }
         let gap = BASELINE_GAP.max(2 * self.ledger.sharding.groups);
-        if is_new || pair.newest() > known.at && at - known.at >= gap {
+        // An earlier second would vouch for nothing that a restart may have lost.
+        let is_recent = self.leadership.repair.comparisons.began.is_some_and(|it| at >= it);
+        if is_new || is_recent && pair.newest() > known.at && at - known.at >= gap {
             let baseline = Baseline { at, their_start: theirs.start, offset };
             self.leadership.log_agreement(AgreementRecord::Baseline { peer, baseline });
         }

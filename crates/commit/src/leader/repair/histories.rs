@@ -16,6 +16,7 @@ use meridian_protocol::ports::Book;
 use meridian_protocol::wire::{Listing, LossTerms};
 
 use super::Leader;
+use super::lost_legs::Purpose;
 use super::shared_listing::first_draws;
 use crate::ledger::AgreementRecord;
 
@@ -51,7 +52,9 @@ impl<B: Book> Leader<'_, B> {
     /// After the last page of postings. The notes also give the peer's history a question that follows our record of it.
     pub(super) fn go_on_relisting(&mut self, peer: GroupId, Listing { round, after, .. }: Listing) {
         match self.last_loss_of(peer) {
-            Some(_) => self.begin_shared_list(peer, (after, first_draws(after)), None),
+            Some(_) => {
+                self.begin_shared_list(peer, (after, first_draws(after)), Purpose::Reconciling)
+            }
             // It has had no loss, or has just parted, and then a new round makes this void.
             None => self.leadership.log_agreement(AgreementRecord::Reconciled { peer, round }),
         }

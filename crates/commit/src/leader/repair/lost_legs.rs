@@ -31,8 +31,16 @@ pub struct SharedQuestion {
     /// What we lack of the page before.
     lost: Vec<Position>,
     sent: Option<Sent>,
-    /// Set if it is for the [review](super::repairs) of old losses, which are all below this.
-    review_until: Option<Timestamp>,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Reconciling,
+    /// The [review](super::repairs) of old losses, which are all below this.
+    Review(Timestamp),
+    /// See [`super::rollback_check`].
+    RollbackCheck,
 }
 
 impl<B: Book> Leader<'_, B> {
@@ -40,11 +48,11 @@ impl<B: Book> Leader<'_, B> {
         &mut self,
         peer: GroupId,
         (after, cursor): (Timestamp, SharedCursor),
-        review_until: Option<Timestamp>,
+        purpose: Purpose,
     ) {
         let (term, round) = (self.leadership.term, self.ledger.state.agreement.round);
         let asked = SharedListing { term, round, after, cursor };
-        self.ask_for_shared(peer, SharedQuestion { asked, lost: vec![], sent: None, review_until });
+        self.ask_for_shared(peer, SharedQuestion { asked, lost: vec![], sent: None, purpose });
     }
 
     fn ask_for_shared(&mut self, peer: GroupId, question: SharedQuestion) {
@@ -98,6 +106,13 @@ impl<B: Book> Leader<'_, B> {
                 lost.push(position);
             }
         }
+        if self.leadership.repair.lists.shared[&peer].purpose == Purpose::RollbackCheck {
+            let question = self.leadership.repair.lists.shared.remove(&peer)?;
+            let cursor = self.go_on_checking(peer, page, !lost.is_empty())?;
+            let asked = SharedListing { cursor, ..page.asked };
+            self.ask_for_shared(peer, SharedQuestion { asked, ..question });
+            return Some(());
+        }
         let mut is_searching = false;
         for &ListedDraw { at, by, draw } in &page.draws {
             let keeper = draw.original.owner;
@@ -132,14 +147,15 @@ impl<B: Book> Leader<'_, B> {
         if !lost_draws.is_empty() {
             self.leadership.log_agreement(AgreementRecord::LostDraws(lost_draws));
         }
-        let SharedQuestion { review_until, .. } =
-            self.leadership.repair.lists.shared.remove(&peer)?;
-        let cursor =
-            review_until.map_or(page.next, |until| self.go_on_reviewing(peer, page, until));
+        let SharedQuestion { purpose, .. } = self.leadership.repair.lists.shared.remove(&peer)?;
+        let cursor = match purpose {
+            Purpose::Review(until) => self.go_on_reviewing(peer, page, until),
+            _ => page.next,
+        };
         if cursor != SharedCursor::End || !lost.is_empty() {
             let asked = SharedListing { cursor, ..page.asked };
-            self.ask_for_shared(peer, SharedQuestion { asked, lost, sent: None, review_until });
-        } else if review_until.is_some() {
+            self.ask_for_shared(peer, SharedQuestion { asked, lost, sent: None, purpose });
+        } else if purpose != Purpose::Reconciling {
             self.end_review(peer);
         } else {
             self.leadership

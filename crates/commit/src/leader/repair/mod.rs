@@ -12,6 +12,7 @@ mod reconcile;
 mod recount;
 mod repairs;
 pub(super) mod restart_check;
+mod rollback_check;
 mod shared_listing;
 
 use meridian_protocol::ports::Book;
@@ -28,6 +29,7 @@ use reconcile::Lists;
 use recount::Recounts;
 use repairs::Repairing;
 use restart_check::RestartChecks;
+use rollback_check::RollbackChecks;
 use shared_listing::SharedListings;
 
 pub struct Repair {
@@ -37,6 +39,7 @@ pub struct Repair {
     term_heard_of: u64,
     comparisons: SumChecks,
     restart_checks: RestartChecks,
+    rollback_checks: RollbackChecks,
     lists: Lists,
     listings: Listings,
     shared_listings: SharedListings,
@@ -53,6 +56,7 @@ impl Repair {
             term_heard_of: term,
             comparisons: SumChecks::default(),
             restart_checks: RestartChecks::default(),
+            rollback_checks: RollbackChecks::new(),
             lists: Lists::default(),
             listings: Listings::new(),
             shared_listings: SharedListings::new(),

@@ -16,7 +16,7 @@ use meridian_protocol::ports::{Book, Decision, Safeguard};
 use meridian_protocol::wire::{AgreementMessage, Answer, Cursor, Listing, SharedCursor};
 
 use super::agreement::PATIENCE;
-use super::lost_legs::SharedQuestions;
+use super::lost_legs::{Purpose, SharedQuestions};
 use super::{Leader, Leadership};
 use crate::ledger::{AgreementRecord, Ledger};
 
@@ -194,7 +194,7 @@ impl<B: Book> Leader<'_, B> {
         if page.is_none() && asked.is_relisting {
             self.go_on_relisting(peer, asked);
         } else if page.is_none() && self.lane.turn.keeps(Safeguard::Aftermath) {
-            self.begin_shared_list(peer, (asked.after, SharedCursor::Start), None);
+            self.begin_shared_list(peer, (asked.after, SharedCursor::Start), Purpose::Reconciling);
         } else if page.is_none() {
             self.leadership.log_agreement(AgreementRecord::Reconciled { peer, round: asked.round });
         }

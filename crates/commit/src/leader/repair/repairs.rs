@@ -21,6 +21,7 @@ use meridian_protocol::ports::{
 use meridian_protocol::wire::{LISTED_MAX, SharedCursor, SharedPage};
 use meridian_time::{Span, Timestamp};
 
+use super::lost_legs::Purpose;
 use super::reconcile::ASKING_MAX;
 use super::{Leader, Leadership};
 use crate::ledger::{AgreementRecord, RepairRecord};
@@ -173,7 +174,7 @@ impl<B: Book> Leader<'_, B> {
         for (peer, after) in Vec::from_iter(unasked.take(room).map(|(&peer, &after)| (peer, after)))
         {
             self.leadership.repair.lists.reviewing.insert(peer);
-            self.begin_shared_list(peer, (after, SharedCursor::Start), Some(until));
+            self.begin_shared_list(peer, (after, SharedCursor::Start), Purpose::Review(until));
         }
     }
 

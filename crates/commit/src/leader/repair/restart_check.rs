@@ -48,6 +48,9 @@ impl<B: Book> Leader<'_, B> {
             self.leadership.repair.restart_checks.is_unlogged = true;
             let record = AgreementRecord::Restarted { term };
             self.leadership.log_agreement_then(record, AgreementStep::BeginChecks);
+            if self.makes_repairs() {
+                self.leadership.log_agreement(AgreementRecord::LogResumed);
+            }
         }
     }
 
@@ -78,7 +81,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     #[cold]
-    fn ask_for_check(&mut self, peer: GroupId, since: Serial) {
+    pub(super) fn ask_for_check(&mut self, peer: GroupId, since: Serial) {
         let sent = self.leadership.repair.restart_checks.asked.get(&peer).copied();
         if self.lane.peers.should_resend(self.lane.turn, peer, sent, timing::RESEND) {
             let check = RestartCheck { term: self.leadership.term, since };

@@ -156,10 +156,11 @@ impl<B: Book> Leader<'_, B> {
         }) {
             return None;
         }
-        Some(match self.ledger.state.agreement.may_have_posted(peer, after) {
+        let agreement = &self.ledger.state.agreement;
+        Some(match agreement.may_have_posted(peer, after) {
             true => SharedCursor::Transfers {
                 after: Position::end_of(after),
-                until: self.leadership.floor,
+                until: self.leadership.floor.min(agreement.last_posted_with(peer)),
             },
             false => first_draws(after),
         })
