@@ -5,7 +5,7 @@
 //!
 //! - reads again the sealed periods that the loss can have touched, and goes on past any that differ only if told to;
 //! - declares doubt up to the present, since the ledger tells when a loss began, and not when it ended.
-//!   After a restore that is the present of the former cluster, whose time may have been ahead of this one's.
+//!   It does so too while groups disagree. After a restore that is the present of the former cluster, whose time may have been ahead of this one's.
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_model::feed::{Event, History};
@@ -23,6 +23,8 @@ pub trait Ledger {
     fn may_be_restored(&self) -> bool;
     /// After a restore, the most by which the former cluster's time can be above this one's.
     fn former_lead(&self) -> Span;
+    /// Whether its groups have found a loss, or may be about to, that no operator has accepted. No history tells of that.
+    async fn suspects_a_loss(&self) -> bool;
     /// Above every outcome that any caller has been told.
     async fn now(&self) -> Result<Timestamp>;
     /// The digest of all groups' losses below the end of this timestamp.
@@ -103,6 +105,8 @@ pub async fn seal(
     }
 
     let (size, root) = draft(ledger, &writer, (after, until), Edition::NEWEST).await?;
+    // Before the history, which has the loss from the moment at which it is accepted.
+    let suspects_a_loss = ledger.suspects_a_loss().await;
     if ledger.history(until).await? != history {
         bail!(
             "the ledger lost history while it was being read, so nothing was sealed. Run this again"
@@ -113,7 +117,7 @@ pub async fn seal(
         None => ledger.may_be_restored() || history != History::default(),
     };
     let mut doubt_until = last.map_or(Timestamp::ZERO, |it| it.doubt_until);
-    if has_new_loss {
+    if has_new_loss || suspects_a_loss {
         let is_first_here = last.is_none_or(|it| it.cluster != ledger.cluster_id());
         let lead = if is_first_here { ledger.former_lead() } else { Span::ZERO };
         doubt_until = doubt_until.max(ledger.now().await? + lead);

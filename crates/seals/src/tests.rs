@@ -70,6 +70,10 @@ impl Ledger for Memory {
         Span::from_nanos(self.former_lead)
     }
 
+    async fn suspects_a_loss(&self) -> bool {
+        false
+    }
+
     async fn now(&self) -> Result<Timestamp> {
         Ok(at(self.now))
     }

@@ -1,8 +1,11 @@
 //! `seal`, and the running cluster as its source.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use meridian_api::pb::GroupStatus;
 use meridian_client::{Client, Error, Role};
 use meridian_cluster::ClusterFile;
 use meridian_model::feed::{self, Event, Query};
@@ -10,6 +13,7 @@ use meridian_model::{Format, Invalid, ReadAt};
 use meridian_seals::{Folder, Hash, Ledger, Request, Sealed, SigningKey};
 use meridian_time::{Span, Timestamp};
 use serde::Serialize;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::finance::{History, Period};
 use super::times::{self, Moment, date, read_at};
@@ -17,6 +21,8 @@ use super::{Session, progress};
 
 /// Earlier releases wrote no `[restored]` into the file of a cluster that they restored on one host.
 const LOCAL_RESTORES_RECORDED: Format = 28;
+const STATUS_WAIT: Duration = Duration::from_secs(3);
+const STATUS_GAP: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[command(after_help = times::HELP)]
@@ -112,7 +118,7 @@ impl Report {
         }
         if let Some(until) = self.doubt_until {
             text += &format!(
-                "because of a write-off or a restore, it proves no absence up to {}\n",
+                "because of a write-off, a restore or groups that disagree, it proves no absence up to {}\n",
                 date(until)
             );
         }
@@ -127,6 +133,13 @@ struct Cluster<'a> {
 }
 
 impl Cluster<'_> {
+    /// Of the nodes that answer.
+    async fn replicas(&self) -> Vec<GroupStatus> {
+        let ask = |(node, _)| timeout(STATUS_WAIT, self.client.status(node, true));
+        let answers = join_all(self.file.active_nodes().map(ask)).await;
+        answers.into_iter().flatten().flatten().flat_map(|it| it.groups).collect()
+    }
+
     async fn last_event(&self, query: Query) -> Result<Option<Event>, Error> {
         let (mut feed, mut last) = (self.client.feed(query), None);
         while let Some(mut events) = feed.next().await? {
@@ -150,6 +163,20 @@ impl Ledger for Cluster<'_> {
 
     fn former_lead(&self) -> Span {
         Span::from_nanos(self.file.restored.as_ref().map_or(0, |it| it.ahead_nanos))
+    }
+
+    /// Groups compare themselves as soon as they have restarted, so this waits for that.
+    async fn suspects_a_loss(&self) -> bool {
+        let deadline = Instant::now() + self.session.timeout;
+        loop {
+            let replicas = self.replicas().await;
+            let disagrees = replicas.iter().any(|it| !it.breach.is_empty());
+            let is_comparing = replicas.iter().any(|it| it.comparing);
+            if disagrees || !is_comparing || Instant::now() > deadline {
+                return disagrees || is_comparing;
+            }
+            sleep(STATUS_GAP).await;
+        }
     }
 
     async fn now(&self) -> Result<Timestamp> {

@@ -207,27 +207,37 @@ fn every_call_refuses_a_cursor_from_the_history_that_a_write_off_lost() {
     list(&cluster, &format!("statement {bob} --after {untouched}")).succeeds();
 }
 
-#[test]
-fn folders_from_different_moments_stop_payments_until_the_operator_resumes_them() {
-    let (mut cluster, old, bob) = start_with_groups_apart();
+/// These nodes' folders are put back to before `pay`, and all nodes start.
+pub fn put_back_before<T>(
+    cluster: &mut Cluster,
+    old: &[String],
+    pay: impl FnOnce(&Cluster) -> T,
+) -> T {
     let folder = |cluster: &Cluster, name: &str| cluster.fleet.data_dir(name).unwrap();
     let backup = |cluster: &Cluster, name: &str| cluster.folder().join(format!("backup-{name}"));
-    let topology = cluster.fleet.cluster().topology();
-    let bobs = &topology.placement[topology.sharding.group_of(bob) as usize].wanted;
-    assert!(bobs.iter().any(|node| !old.contains(&format!("node{node}"))));
     cluster.fleet.kill_all().unwrap();
-    old.iter().for_each(|it| disk::copy(&folder(&cluster, it), &backup(&cluster, it)).unwrap());
+    old.iter().for_each(|it| disk::copy(&folder(cluster, it), &backup(cluster, it)).unwrap());
     cluster.fleet.up().unwrap();
     cluster.fleet.wait_for(Goal::Whole).unwrap();
-    cluster.pay(2, &[(PAYER, -9), (bob, 9)]);
+    let paid = pay(cluster);
     cluster.run("audit --transfers").succeeds();
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     cluster.fleet.kill_all().unwrap();
-    for name in &old {
-        std::fs::remove_dir_all(folder(&cluster, name)).unwrap();
-        std::fs::rename(backup(&cluster, name), folder(&cluster, name)).unwrap();
+    for name in old {
+        std::fs::remove_dir_all(folder(cluster, name)).unwrap();
+        std::fs::rename(backup(cluster, name), folder(cluster, name)).unwrap();
     }
     cluster.fleet.start_missing().unwrap();
+    paid
+}
+
+#[test]
+fn folders_from_different_moments_stop_payments_until_the_operator_resumes_them() {
+    let (mut cluster, old, bob) = start_with_groups_apart();
+    let topology = cluster.fleet.cluster().topology();
+    let bobs = &topology.placement[topology.sharding.group_of(bob) as usize].wanted;
+    assert!(bobs.iter().any(|node| !old.contains(&format!("node{node}"))));
+    put_back_before(&mut cluster, &old, |it| it.pay(2, &[(PAYER, -9), (bob, 9)]));
 
     let disagreeing = || String::from_utf8(cluster.run("resume").0.stderr).unwrap();
     eventually("both groups have noticed", || {

@@ -7,7 +7,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::backup::restore;
-use crate::half_applied::{start_with_groups_apart, write_off};
+use crate::half_applied::{put_back_before, start_with_groups_apart, write_off};
 use crate::harness::{Cluster, Ran, assert_sound, meridian, nanos};
 
 /// A folder with a pair of keys.
@@ -148,6 +148,32 @@ fn a_payment_that_a_write_off_has_lost_is_never_proved_absent() {
     witness.seal(&cluster, "").fails(1, "in the seals [2]");
     witness.seal(&cluster, "--accept-changes").succeeds();
     witness.verify("--owner 1 --id 2").fails(1, "seal 3 declares");
+}
+
+/// Wallet 1's group is put back to before it paid a wallet of another group, or one of its own.
+fn is_proved_absent_after_a_rollback(is_shared: bool) -> bool {
+    let ((mut cluster, old, bob), office) = (start_with_groups_apart(), Office::new());
+    let sharding = cluster.fleet.cluster().sharding();
+    let neighbour = (2..200).find(|&it| sharding.group_of(it) == sharding.group_of(1)).unwrap();
+    let payee = if is_shared { bob } else { neighbour };
+    office.seal(&cluster, "").succeeds();
+    let paid = put_back_before(&mut cluster, &old, |it| it.pay(2, &[(1, -9), (payee, 9)]));
+    office.seal(&cluster, "").succeeds();
+    let receipt = office.receipt(&format!("--owner 1 --id 2 --valid-until {}", paid.timestamp));
+    assert!(receipt.0.status.success() || receipt.said().contains("may lack outcomes"));
+    receipt.0.status.success()
+}
+
+#[test]
+fn a_payment_that_a_rollback_has_lost_is_not_proved_absent_before_that_is_accepted() {
+    assert!(!is_proved_absent_after_a_rollback(true));
+}
+
+/// The cluster is then just as if the payment had never been sent.
+#[test]
+#[should_panic(expected = "it is proved absent")]
+fn known_bug_an_absence_is_proved_after_a_rollback_that_no_group_notices() {
+    assert!(!is_proved_absent_after_a_rollback(false), "it is proved absent");
 }
 
 /// The old ledger's time leaps by an hour, and it confirms a payment that a restore to before the leap loses.

@@ -108,7 +108,9 @@ fn put_back_beside_a_write_off(
         false => {
             let nodes = story.nodes(1);
             story.stop(&nodes);
-            story.start_all(&lost);
+            for node in nodes {
+                story.world.inject(Fault::Start { node, loss: Loss::Unsynced });
+            }
         }
     }
     story.write_off(&lost)?;
