@@ -12,7 +12,9 @@ Starting the new cluster above the old one's time would also mend it. But that c
 
 A tester then restored the new cluster again before its first seal, and the lead was gone. So a backup starts from the lead in its own cluster's `[restored]`.
 
-**The tests.** `no_absence_is_proved_for_a_time_that_the_former_cluster…` and `after_a_restore_the_doubt_covers…`.
+Another tester put the writer's host as far ahead as the ledger, so that no lead showed. Now the store's own time counts as a second host, and `[restored]` keeps the backup's last timestamp, below which no absence is proved by any clock.
+
+**The tests.** `no_absence_is_proved_for_a_time_that_the_former_cluster…` and the two `after_a_restore_the_doubt_covers…`.
 
 **The cost.** The head has eight more bytes, so 0.5.0 cannot read it.
 

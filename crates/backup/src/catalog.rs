@@ -17,8 +17,10 @@ pub struct Catalog {
     pub(crate) dead: Vec<Series>,
     /// When the newest segment was, by the host that wrote the head, or else by the store.
     pub written: Option<Timestamp>,
-    /// How far the ledger's time was ahead of that host's, if at all.
+    /// How far the ledger's time was ahead of that host's or the store's, if at all.
     pub lead: Span,
+    /// The latest time that the ledger is known to have used, by whichever clock.
+    pub reached: Timestamp,
     /// The names of all but segments.
     pub(crate) small_objects: BTreeSet<String>,
     lacks_head: bool,
@@ -56,8 +58,12 @@ impl Catalog {
         let is_past_head = head.as_ref().is_none_or(|it| it.until < newest);
         let by_store = last.filter(|_| is_past_head).map(|(_, Reverse(modified))| modified);
         let written = by_head.into_iter().chain(by_store).min();
-        let leads =
-            written.map(|it| newest - it).into_iter().chain(head.as_ref().map(|it| it.lead));
+        // The writer's host may be as far ahead as the ledger.
+        let stored = last.map(|(until, Reverse(modified))| until - modified);
+        let leads = [written.map(|it| newest - it), stored, head.as_ref().map(|it| it.lead)];
+        let (leads, reached) =
+            (leads.into_iter().flatten(), head.iter().map(|it| it.until).fold(newest, Ord::max));
+        let reached = last.map_or(reached, |it| reached.max(it.0));
         let lead = leads.fold(Span::ZERO, Span::max);
         for (id, series) in &mut all {
             let noted = head.iter().flat_map(|it| &it.noted).filter(|it| it.began == id.began);
@@ -68,7 +74,15 @@ impl Catalog {
             all.entry(series).or_insert_with_key(empty).head = Some(until);
         }
         let dead = tombstones.iter().filter_map(|id| all.remove(id)).collect();
-        Self { series: all.into_values().collect(), dead, written, lead, small_objects, lacks_head }
+        Self {
+            series: all.into_values().collect(),
+            dead,
+            written,
+            lead,
+            reached,
+            small_objects,
+            lacks_head,
+        }
     }
 
     pub fn check_cluster(&self, cluster: &str) -> Result<()> {

@@ -98,6 +98,9 @@ pub struct Restored {
     /// How far the former cluster's time was ahead of the hosts' clocks. Seals need it.
     #[serde(default)]
     pub ahead_nanos: i64,
+    /// The latest time that the backup had. Seals need it too, since those clocks may have been wrong.
+    #[serde(default)]
+    pub reached: i64,
 }
 
 /// What a later piece of a long file may have.

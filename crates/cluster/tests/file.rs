@@ -27,7 +27,7 @@ fn a_saved_file_reads_back_and_can_be_moved() {
 
 fn restored_to(ts: i64, cluster: &ClusterFile) -> ClusterFile {
     ClusterFile {
-        restored: Some(Restored { series: "a".into(), ts, ahead_nanos: 0 }),
+        restored: Some(Restored { series: "a".into(), ts, ahead_nanos: 0, reached: 0 }),
         ..cluster.clone()
     }
 }

@@ -9,7 +9,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_model::feed::{Event, History};
-use meridian_time::{Span, Timestamp};
+use meridian_time::Timestamp;
 
 use crate::folder::Writer;
 use crate::outcome::Edition;
@@ -21,8 +21,8 @@ pub trait Ledger {
     fn cluster_id(&self) -> &str;
     /// False only if it is known to have begun empty.
     fn may_be_restored(&self) -> bool;
-    /// After a restore, the most by which the former cluster's time can be above this one's.
-    fn former_lead(&self) -> Span;
+    /// After a restore, the latest that the former cluster's time can be while this one's is `now`.
+    fn former_time(&self, now: Timestamp) -> Timestamp;
     /// Whether its groups have found a loss, or may be about to, that no operator has accepted. No history tells of that.
     async fn suspects_a_loss(&self) -> bool;
     /// Above every outcome that any caller has been told.
@@ -119,8 +119,8 @@ pub async fn seal(
     let mut doubt_until = last.map_or(Timestamp::ZERO, |it| it.doubt_until);
     if has_new_loss || suspects_a_loss {
         let is_first_here = last.is_none_or(|it| it.cluster != ledger.cluster_id());
-        let lead = if is_first_here { ledger.former_lead() } else { Span::ZERO };
-        doubt_until = doubt_until.max(ledger.now().await? + lead);
+        let now = ledger.now().await?;
+        doubt_until = doubt_until.max(if is_first_here { ledger.former_time(now) } else { now });
     }
     let statement = Statement {
         format: Default::default(),

@@ -66,8 +66,8 @@ impl Ledger for Memory {
         self.is_restored
     }
 
-    fn former_lead(&self) -> Span {
-        Span::from_nanos(self.former_lead)
+    fn former_time(&self, now: Timestamp) -> Timestamp {
+        now + Span::from_nanos(self.former_lead)
     }
 
     async fn suspects_a_loss(&self) -> bool {
@@ -494,4 +494,14 @@ async fn a_hold_that_was_sealed_in_the_first_edition_keeps_its_receipt_through_a
     assert!(!first.contains("hold_legs"));
     assert_eq!(world.seal(Request { rechecks: true, ..until(20) }).await.unwrap().rechecked, 1);
     assert_eq!(text(&world), first);
+}
+
+/// Release 0.5.0 took such a cluster for one that began empty. Its seal is signed, and no later one takes that back.
+#[tokio::test]
+#[should_panic(expected = "it is proved absent")]
+async fn known_bug_an_old_seal_of_a_cluster_that_was_restored_with_no_record_proves_an_absence() {
+    let mut world = World::sealed(5, &[10]).await;
+    (world.ledger.is_restored, world.ledger.now) = (true, 25);
+    world.seal(Request { rechecks: true, ..until(20) }).await.unwrap();
+    assert!(world.receipt(6, 0, Some(10)).is_err(), "it is proved absent");
 }

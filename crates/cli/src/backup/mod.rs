@@ -209,7 +209,14 @@ fn back_up(args: Args) -> Result<()> {
         let client = Client::new(&cluster, Options { role: Role::Auditor, ..Options::default() })?;
         // A chain of seals may pass over this cluster, from the one before it to the one after.
         let lead_nanos = cluster.restored.as_ref().map_or(0, |it| it.ahead_nanos).into();
-        let source = Cluster { sharding: cluster.sharding(), id: cluster.id, client, lead_nanos };
+        let reached = Timestamp::from_nanos(cluster.restored.as_ref().map_or(0, |it| it.reached));
+        let source = Cluster {
+            sharding: cluster.sharding(),
+            id: cluster.id,
+            client,
+            lead_nanos,
+            former_reach: reached,
+        };
         if !args.follow {
             report(Writer::new(&repository, &source).catch_up().await?.at)?;
             if let Some(age) = args.prune {

@@ -64,20 +64,26 @@ impl InitArgs {
         let Some(url) = &self.from else { return Ok(None) };
         let catalog =
             block_on(async { Ok(KeyArg { key_file: None }.open(url)?.catalog().await?) })?;
-        let lead = catalog.lead;
+        let lead = (catalog.lead, catalog.reached);
         self.point.find(catalog).map(|(series, at)| Some(restored(&series, at, lead)))
     }
 }
 
-fn restored(series: &Series, at: Timestamp, lead: Span) -> Restored {
-    Restored { series: series.id.to_string(), ts: at.as_nanos(), ahead_nanos: lead.as_nanos() }
+fn restored(series: &Series, at: Timestamp, (lead, reached): (Span, Timestamp)) -> Restored {
+    Restored {
+        series: series.id.to_string(),
+        ts: at.as_nanos(),
+        ahead_nanos: lead.as_nanos(),
+        reached: reached.as_nanos(),
+    }
 }
 
 struct Restore {
     repository: Repository,
     series: Series,
     at: Timestamp,
-    lead: Span,
+    /// With the latest time that the backup has.
+    lead: (Span, Timestamp),
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -100,7 +106,7 @@ pub fn run(args: Args) -> Result<()> {
         cluster = Some((file, id));
     }
     let (repository, catalog) = block_on(args.from.open())?;
-    let lead = catalog.lead;
+    let lead = (catalog.lead, catalog.reached);
     let (series, at) = match &point {
         // The cluster file has a series even if `init` was given none. That must not waive its checks.
         &PointArgs { at: Some(Moment::At(at)), series: Some(ref id) } if !is_named => {

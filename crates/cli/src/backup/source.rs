@@ -21,6 +21,8 @@ pub struct Cluster {
     pub client: Client,
     /// For [`Source::lead`].
     pub lead_nanos: AtomicI64,
+    /// The latest time that the cluster from which this one was restored is known to have used.
+    pub former_reach: Timestamp,
 }
 
 fn failed(error: meridian_client::Error) -> Error {
@@ -59,7 +61,8 @@ impl Source for Cluster {
             None => {
                 let asked = self.host_time();
                 let now = self.client.now().await.map_err(failed)?;
-                self.lead_nanos.fetch_max((now.latest - asked).as_nanos(), Relaxed);
+                let lead = (now.latest - asked).max(self.former_reach - now.earliest);
+                self.lead_nanos.fetch_max(lead.as_nanos(), Relaxed);
                 now.earliest
             }
         };

@@ -161,8 +161,9 @@ impl Ledger for Cluster<'_> {
         self.file.restored.is_some() || !is_recorded
     }
 
-    fn former_lead(&self) -> Span {
-        Span::from_nanos(self.file.restored.as_ref().map_or(0, |it| it.ahead_nanos))
+    fn former_time(&self, now: Timestamp) -> Timestamp {
+        let Some(restored) = &self.file.restored else { return now };
+        (now + Span::from_nanos(restored.ahead_nanos)).max(Timestamp::from_nanos(restored.reached))
     }
 
     /// Groups compare themselves as soon as they have restarted, so this waits for that.

@@ -84,7 +84,7 @@ fn no_folder_changes_if_a_later_one_cannot_be_migrated() {
 fn a_folder_that_restored_another_time_than_its_file_names_is_refused() {
     let mut released = Released::unpack(UNFINISHED);
     let restored_to = |ts| {
-        let restored = Some(Restored { series: "a".into(), ts, ahead_nanos: 0 });
+        let restored = Some(Restored { series: "a".into(), ts, ahead_nanos: 0, reached: 0 });
         ClusterFile { restored, ..released.fleet.cluster().clone() }
     };
     let (right, wrong) = (restored_to(1), restored_to(2));

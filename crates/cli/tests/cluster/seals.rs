@@ -1,8 +1,15 @@
 //! Seals through a restore and a write-off. `checkers/integrations` checks receipts with other tools.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
+use meridian_backup::{Audited, Feed, HalfApplied, Location, Repository, Result, Source, Writer};
+use meridian_model::feed::{BACKDATED_MAX, Event, Kind, Query};
+use meridian_model::{Currency, Fingerprint, LostRecord, Position, Sharding, Terms, WalletId};
+use meridian_time::{Span, Timestamp};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -208,8 +215,95 @@ fn after_a_restore_the_doubt_covers_how_far_the_old_ledger_was_ahead() {
     assert_doubt_covers_a_lost_payment(true);
 }
 
+/// The backup's writer, its store and its ledger were all an hour ahead, and so none shows a lead.
+#[test]
+fn after_a_restore_the_doubt_covers_all_that_the_backup_has_whatever_its_hosts_time() {
+    let (place, office) = (tempfile::tempdir().unwrap(), Office::new());
+    let now = SystemTime::now() + Duration::from_secs(3_600);
+    let (restored_to, reached) = Ahead::back_up(place.path(), now);
+    let new = restore(place.path(), &format!("--at {restored_to}"));
+    assert!(nanos(&office.seal(&new, "").json()["doubt_until"]) >= reached.as_nanos());
+
+    new.run(&format!("backup --to {}", office.path("next"))).succeeds();
+    drop(new);
+    let third = restore(office.path("next").as_ref(), "");
+    assert!(nanos(&Office::new().seal(&third, "").json()["doubt_until"]) >= reached.as_nanos());
+}
+
 #[test]
 #[should_panic(expected = "the doubt ends below a confirmed payment")]
 fn known_bug_an_absence_is_proved_if_the_old_time_leapt_after_the_backup() {
     assert_doubt_covers_a_lost_payment(false);
+}
+
+/// A ledger with one wallet, whose time leapt to its host's.
+#[derive(Clone, Copy)]
+struct Ahead(Timestamp);
+
+impl Ahead {
+    const TERMS: Terms =
+        Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
+
+    fn opened(self) -> Timestamp {
+        self.0 - Span::from_secs(7_200)
+    }
+
+    /// Returns a time from before the leap, and the backup's last.
+    fn back_up(place: &Path, now: SystemTime) -> (Timestamp, Timestamp) {
+        let nanos = now.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_nanos();
+        let source = Self(Timestamp::from_nanos(nanos as i64));
+        let location = Location::parse(place.to_str().unwrap(), |_| None).unwrap();
+        let repository = Repository::new(Arc::new(location), None);
+        meridian_fleet::block_on(Writer::new(&repository, &source).catch_up()).unwrap();
+        for path in crate::archive::objects(place) {
+            fs::File::open(path).unwrap().set_modified(now + Duration::from_secs(9)).unwrap();
+        }
+        (source.opened() + Span::from_secs(1), source.0)
+    }
+}
+
+impl Source for Ahead {
+    fn cluster_id(&self) -> &str {
+        "old"
+    }
+
+    fn host_time(&self) -> Timestamp {
+        self.0 + Span::from_secs(9)
+    }
+
+    fn sharding(&self) -> Sharding {
+        Sharding { regions: 1, shards: 1, groups: 1 }
+    }
+
+    async fn has_posting(&self, _: WalletId, _: Position) -> Result<bool> {
+        Ok(false)
+    }
+
+    async fn audit(&self, at: Option<Timestamp>) -> Result<Audited> {
+        let fingerprint = Fingerprint::of_wallets(Self::TERMS, [(1, 100)]);
+        Ok(Audited { at: at.unwrap_or(self.0), fingerprint })
+    }
+
+    fn feed(&self, _: Query) -> impl Feed {
+        *self
+    }
+
+    async fn lost_records(&self, _: Timestamp) -> Result<Vec<LostRecord>> {
+        Ok(vec![])
+    }
+
+    async fn half_applied(&self, _: Timestamp) -> Result<Vec<HalfApplied>> {
+        Ok(vec![])
+    }
+}
+
+impl Feed for Ahead {
+    fn new_sources(&self) -> u32 {
+        0
+    }
+
+    async fn next(&mut self) -> Result<Vec<Event>> {
+        let end = Event::new(Position::end_of(self.0 + BACKDATED_MAX), Kind::Complete);
+        Ok(vec![Event::opened(self.opened(), Self::TERMS, vec![1]), end])
+    }
 }
