@@ -9,3 +9,4 @@
 **The fix.** It is measured from the stamp that the debit would get. That costs nothing.
 
 **The test** is `no_debit_rides_on_a_stuck_credit_in_an_idle_group`.
+The story of a late copy in `dependency_cycles.rs` needs just such a ride, so it runs with this rule switched off, and is otherwise as it was.

@@ -1,7 +1,7 @@
 //! What the coordinator and the participant both do with [`escrow`](super::escrow): rule, claim, wait, post and release.
 
 use meridian_model::{Currency, WalletId};
-use meridian_protocol::ports::{Account, Book, Slot};
+use meridian_protocol::ports::{Account, Book, Safeguard, Slot};
 use meridian_time::{Span, Timestamp};
 
 use super::escrow::{
@@ -169,7 +169,12 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn rule(&self, claim_request: ClaimRequest) -> EscrowVerdict {
         let at = self.leadership.stamp_above_floor(claim_request.stamp);
         let history = (&self.ledger.book, &self.lane.turn.budget);
-        match self.leadership.escrow.rule(history, claim_request, at, || self.horizon()) {
+        // The floor stands still in a group that logs nothing, and the request's stamp does not.
+        let horizon = || match self.lane.turn.keeps(Safeguard::FreshCredit) {
+            true => self.horizon_at(at),
+            false => self.horizon(),
+        };
+        match self.leadership.escrow.rule(history, claim_request, at, horizon) {
             ruling @ (EscrowVerdict::Forbidden(..) | EscrowVerdict::Overflow(_)) => {
                 self.put_payers_first(ruling, claim_request)
             }
@@ -178,11 +183,15 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn horizon(&self) -> Horizon {
+        self.horizon_at(self.leadership.floor)
+    }
+
+    fn horizon_at(&self, stamp: Timestamp) -> Horizon {
         let starving = self.lane.turn.profile.starving;
         let round = Span::from_nanos(starving.as_nanos() / 3);
         let overdue = self.lane.order.clock.map_or(Timestamp::MAX, |own| own.latest - round);
         Horizon {
-            lately: self.leadership.floor - starving * 2,
+            lately: stamp - starving * 2,
             overdue: overdue.max(self.leadership.escrow.rung),
             floor: self.leadership.floor,
         }

@@ -425,6 +425,8 @@ pub enum Safeguard {
     /// Without it two clocks and a lease are enough for a strong read, and a stamp to deny a wallet.
     ReadRound,
     Lease,
+    /// Without it a debit may ride on a credit that is stuck in an idle group.
+    FreshCredit,
     /// Without it a turn sums debits for every request that it has.
     Budget,
     Rejoin,

@@ -134,7 +134,10 @@ fn late_copy(
     wrong_at: Option<Span>,
 ) -> Result<Option<(Span, Option<String>)>, Violation> {
     let (ms, shape) = (Span::from_millis, Shape { nodes: 9, groups: 3, ..Shape::default() });
-    let mut story = Story { world: World::new(shape, seed, Options::default()), transfers: 0 };
+    // No circle may form even if Carol rides on a credit that is seconds old.
+    let without = Some(meridian_sim::Safeguard::Engine(meridian_engine::Safeguard::FreshCredit));
+    let options = Options { without, ..Options::default() };
+    let mut story = Story { world: World::new(shape, seed, options), transfers: 0 };
     story.world.run_for(ms(5_000))?;
     let [a, b, c] = [0, 1, 2].map(|group| story.world.leader_of(group).unwrap());
     let [alice, bob, carol] = [0, 1, 2].map(|group| story.wallet(group, 0));

@@ -42,8 +42,6 @@ impl Escrow {
         at: Timestamp,
         horizon: Horizon,
     ) -> EscrowVerdict {
-        // The floor stands still in a group that logs nothing, and the request's stamp does not.
-        let horizon = Horizon { lately: horizon.lately.max(at - self.starving * 2), ..horizon };
         let mut ruling = EscrowVerdict::Claim;
         for &whole in request.postings {
             let posting @ Posting { slot, change, kind } =
