@@ -38,6 +38,6 @@ every read that was tried succeeded. When all three were grown, payments resumed
 and the sixth of 200 was refused and then opened by its copy. They are now logged as rejections too. The seeds still draw no full disk.
 
 ## What is left
-- Another program can fill the disk faster than a node looks, and take the floor too. The node then exits as before.
+- Another program can fill the disk faster than a node looks, and take the floor too. Its writes then [wait for room](bugs/another-program-filled-the-disk.md).
 - A voter that has fallen behind for want of room is of no use to a majority. With another voter down, the group serves no strong read until there is room.
 - A full voter gets no stand-in. The alert asks for an operator.

@@ -174,6 +174,7 @@ pub fn run(
     start_lanes(&node, (&topology, limits), stored, &crew, &mark)?;
     past.keep_saving(node.lanes.clone(), node.disk_watch.clone(), mark.clone())?;
 
+    meridian_store::wait_for_room_from_now_on();
     let side = spawn_runtime("http".into(), Default::default)?;
     node.expire_tokens();
     let reads = service::start(&node, api)?;

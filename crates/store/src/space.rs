@@ -1,4 +1,4 @@
-//! Keeps the disk from filling, since a write that fails ends the node.
+//! Keeps the disk from filling, since a write that finds no room [waits](crate::full_disk).
 //!
 //! The *floor* is room for the writes that cannot be put off: a checkpoint of all that is unsaved, and the
 //! log's next files. The *reserve* is twice that, and whatever the log may yet grow by. A node that is

@@ -16,6 +16,7 @@ use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use crate::cache::Patience;
 use crate::failure::{EXIT_DISK_FAILED, explain};
+use crate::full_disk::with_room;
 use crate::host::{Access, File, Host, Kind};
 use crate::sickness::{before_access, before_sync, is_sick};
 
@@ -83,8 +84,10 @@ impl Host for Linux {
         let file = match access {
             Access::Read => options.open(path),
             Access::Write => options.write(true).open(path),
-            Access::Replace => options.write(true).create(true).truncate(true).open(path),
-            Access::Create => options.write(true).create_new(true).open(path),
+            Access::Replace => {
+                with_room(|| options.write(true).create(true).truncate(true).open(path))
+            }
+            Access::Create => with_room(|| options.write(true).create_new(true).open(path)),
             Access::Direct { write } => {
                 let direct = options.write(write).clone().custom_flags(libc::O_DIRECT).open(path);
                 return Ok(Arc::new(direct.or_else(|_| options.open(path))?));
@@ -112,12 +115,12 @@ impl Host for Linux {
 
     fn make_folder(&self, path: &Path) -> io::Result<()> {
         before_access();
-        make_folder(path)
+        with_room(|| make_folder(path))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         before_access();
-        fs::rename(from, to)
+        with_room(|| fs::rename(from, to))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
@@ -222,7 +225,7 @@ impl File for fs::File {
 
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         before_access();
-        self.write_all_at(bytes, offset)
+        with_room(|| self.write_all_at(bytes, offset))
     }
 
     fn bytes(&self) -> io::Result<u64> {
@@ -231,7 +234,7 @@ impl File for fs::File {
 
     fn truncate(&self, bytes: u64) -> io::Result<()> {
         before_access();
-        self.set_len(bytes)
+        with_room(|| self.set_len(bytes))
     }
 
     fn sync_data(&self) -> io::Result<()> {

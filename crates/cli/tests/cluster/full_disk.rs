@@ -8,7 +8,8 @@ use meridian_fleet::disk::DiskFault;
 use meridian_fleet::{Goal, block_on};
 use meridian_model::Refusal;
 
-use crate::harness::{Cluster, eventually, small, transfer};
+use crate::harness::{Cluster, assert_sound, eventually, small, transfer};
+use crate::limits::Confined;
 use crate::observe::once_it_shows;
 
 fn disk(cluster: &Cluster, node: usize) -> serde_json::Value {
@@ -100,4 +101,28 @@ fn a_drain_is_refused_if_its_replicas_fit_only_in_a_reserve() {
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     (0..3).for_each(|node| make_disk(&cluster, node, "low"));
     cluster.run("drain node3 --no-wait").fails(1, "has room for 0 more bytes");
+}
+
+#[test]
+fn a_node_outlasts_another_program_that_fills_its_disk_at_once() {
+    let mut cluster = Cluster::start();
+    let data = cluster.fleet.data_dir("node0").unwrap().display().to_string();
+    let mount = format!(
+        "cp -a {data} {data}.old && mount -t tmpfs -o size=512m disk {data} && cp -a {data}.old/. {data}"
+    );
+    let mut node = Confined::with_mounts(&mut cluster, &mount);
+    let log = cluster.folder().join("confined.log");
+    let has_met_it = || std::fs::read_to_string(&log).unwrap().contains("the disk is full");
+    let filler = format!("/proc/{}/root{data}/filler", node.0.id());
+    let traffic = cluster.load_at(5_000, 10);
+    let mut file = std::fs::File::create(&filler).unwrap();
+    eventually("the node has found no room", || {
+        std::io::copy(&mut std::io::repeat(1), &mut file).unwrap_err();
+        has_met_it()
+    });
+    assert_sound(traffic);
+    assert!(node.is_running());
+    file.set_len(0).unwrap();
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    crate::migration::assert_digests_agree(&cluster.fleet);
 }

@@ -37,15 +37,26 @@ fn ledger(cluster: &Cluster, channel: Channel, role: Role) -> Ledger {
     LedgerClient::with_interceptor(channel, Bearer::new(&token(cluster, role)).unwrap())
 }
 
-/// Node0, started again under a limit of the shell's `ulimit`.
-pub struct Confined(Child);
+/// Node0, started again under a limit.
+pub struct Confined(pub Child);
 
 impl Confined {
+    /// The limit is one of the shell's `ulimit`.
     pub fn start(cluster: &mut Cluster, limit: &str) -> Self {
+        Self::after(cluster, Command::new("sh"), &format!("ulimit {limit}"))
+    }
+
+    /// Its file systems are its own, and `mount` changes them.
+    pub fn with_mounts(cluster: &mut Cluster, mount: &str) -> Self {
+        let mut shell = Command::new("unshare");
+        shell.args(["--map-root-user", "--mount", "sh"]);
+        Self::after(cluster, shell, mount)
+    }
+
+    fn after(cluster: &mut Cluster, mut shell: Command, first: &str) -> Self {
         cluster.fleet.kill("node0").unwrap();
         let log = std::fs::File::create(cluster.folder().join("confined.log")).unwrap();
-        let script = format!("ulimit {limit} && exec \"$0\" node --name node0 --cluster \"$1\"");
-        let mut shell = Command::new("sh");
+        let script = format!("{first} && exec \"$0\" node --name node0 --cluster \"$1\"");
         shell.args(["-c", &script, BINARY]).arg(cluster.folder().join("cluster.toml"));
         // SAFETY: it makes one system call, and allocates nothing.
         unsafe { shell.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
