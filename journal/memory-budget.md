@@ -41,9 +41,21 @@ Three nodes of 1 GiB, with one lane each, in the dev profile:
 With every share filled in turn (7 million wallets, holds, terms, keys and payouts, on four lanes, beside reads and a node that caught up), nodes reached 800 MiB, and 592 after a restart.
 With no limit, payouts of 1,000 legs took a node of four lanes to 488 MiB by its eighth checkpoint. 0.5.0 passed 4 GiB before its first.
 
+## Callers
+
+Three roles' floods and 16,384 connections can take 2.5 GiB, which a node that is full of wallets lacks. It then died.
+
+| option | why, or why not |
+|---|---|
+| A fixed share of that size | It would halve the documented wallets of a small node. |
+| Callers get what the ledger's counted shares leave | A full node would refuse ordinary callers while its history and log were nearly empty, and copies and caches are not counted. |
+| **Callers borrow, and give back when the process's own use passes a mark** | Chosen. The heap's thread already looks every 20 ms, so a payment's path is unchanged. |
+
+The allocator keeps what closed connections free, so use does not fall. Only a new height closes connections, or a node would stay at its smallest share for good.
+Under a limit on data it goes by addresses, since that is what such a limit counts. The tests are the two `a_flood_of_callers_fits…`.
+
 ## What is left
 
-- **Callers have limits but no share.** Three roles' floods and 16,384 connections can take 2.5 GiB, which a node that is full of wallets lacks. A share of that size would halve the documented wallets of a small node.
 - **Open Prepares are bounded by their bytes in the log,** at 32 MiB a group. If that many were all of narrow postings and committed together, they would pass the share of history until the next checkpoint.
 - **The archive's caches,** of 192 MiB, are not in the budget.
 - **A copied book is loaded beside the one that it replaces.** Up to three groups' wallets are then in memory twice, which matters only if a node has very few groups.

@@ -6,7 +6,7 @@ mod recent;
 use std::ffi::c_long;
 use std::time::Duration;
 
-use meridian_node::{resident_bytes, stir};
+use meridian_node::{Crowding, resident_bytes, stir};
 use mimalloc::sys;
 use rustix::mm::{Advice, madvise};
 
@@ -42,7 +42,9 @@ pub fn keep_freed_memory() {
 pub fn watch_growth() -> std::io::Result<()> {
     let mut ceiling = resident_bytes() + SPARE_BYTES;
     let watch = move || {
-        let (mut before, mut quiet_looks) = (0, 0_u32);
+        let (mut before, mut quiet_looks, mut crowding) = (0, 0_u32, Crowding::default());
+        // SAFETY: any thread may call it, and it touches only memory that is free.
+        let purge = || unsafe { sys::mi_arenas_purge() };
         loop {
             std::thread::sleep(WATCH_PERIOD);
             let patience =
@@ -52,10 +54,10 @@ pub fn watch_growth() -> std::io::Result<()> {
                 resident > std::mem::replace(&mut before, resident) + HUGE_PAGE_BYTES as u64;
             quiet_looks = if has_calls || has_grown { 0 } else { quiet_looks.saturating_add(1) };
             if resident > ceiling {
-                // SAFETY: any thread may call it, and it touches only memory that is free.
-                unsafe { sys::mi_arenas_purge() };
+                purge();
                 ceiling = ceiling.max(resident_bytes() + SPARE_BYTES);
             }
+            crowding.relieve(purge);
         }
     };
     std::thread::Builder::new().name("heap".into()).spawn(watch).map(drop)

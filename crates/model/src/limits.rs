@@ -101,7 +101,9 @@ pub const STATUS_GAP: Duration = Duration::from_millis(20);
 
 // Connections. One that has shown no token or certificate yet is a stranger.
 
-/// On the API port. Each costs some 50 KiB however little it does.
+/// What a connection costs, however little it does.
+pub const IDLE_CONNECTION_BYTES: usize = 50 * KIB;
+/// On the API port.
 pub const API_CONNECTIONS: usize = 16_384;
 /// On the HTTP port, and handshakes on the peer port: every node of a large cluster may call at once.
 pub const OTHER_CONNECTIONS: usize = 1_024;

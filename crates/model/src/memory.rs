@@ -7,8 +7,8 @@
 //! | The log that is kept for replicas which are behind | They get a copy of a checkpoint. |
 //! | The filters of ids | Some new transfers need a read from disk. |
 //!
-//! The shares are fixed, since memory that one kind has used is seldom of use to another. Callers have
-//! [limits](crate::limits) but no share: a flood of them takes what the others have not filled.
+//! The shares are fixed, since memory that one kind has used is seldom of use to another. Callers have a small one,
+//! and borrow up to their [limits](crate::limits) of what the others have not filled. They give that back when the node needs it.
 
 use crate::limits::{CONNECTION_BYTES, TOKEN_BYTES};
 
@@ -33,6 +33,10 @@ pub struct Budget {
     pub history_bytes: u64,
     /// [`TOKEN_BYTES`], or less on a small node.
     pub token_bytes: usize,
+    /// What all callers' connections together may keep even when the node is crowded.
+    pub caller_bytes: usize,
+    /// A node that uses more takes back what callers have borrowed. The rest lasts until it has noticed.
+    pub crowded_bytes: u64,
 }
 
 const fn min(one: u64, other: u64) -> u64 {
@@ -62,7 +66,17 @@ impl Budget {
         let history_bytes = Self::HISTORY_BYTES_MIN.max(rest / 2);
         let token_bytes = (memory_bytes / 8).clamp(CONNECTION_BYTES as u64, TOKEN_BYTES as u64);
         let token_bytes = token_bytes as usize;
-        Self { wallets, filter_bytes, retained_log_bytes, history_bytes, token_bytes }
+        let (caller_bytes, crowded_bytes) =
+            ((program_bytes / 2).max(64 * MIB) as usize, memory_bytes - min(memory_bytes / 5, GIB));
+        Self {
+            wallets,
+            filter_bytes,
+            retained_log_bytes,
+            history_bytes,
+            token_bytes,
+            caller_bytes,
+            crowded_bytes,
+        }
     }
 }
 
@@ -124,14 +138,6 @@ fn the_shares_of_any_node_add_up_to_no_more_than_it_has() {
 }
 
 #[test]
-#[should_panic(expected = "a flood of callers has no share")]
-fn known_bug_a_flood_of_callers_does_not_fit_beside_a_full_ledger() {
-    let it = Budget::of(4 * GIB, None);
-    let taken = room_bytes(it.wallets, 2) + it.filter_bytes + 2 * it.history_bytes;
-    assert!(taken + 3 * it.token_bytes as u64 <= 4 * GIB, "a flood of callers has no share");
-}
-
-#[test]
 fn holds_leave_room_for_wallets_and_both_for_terms_and_all_fit_another_node_of_that_size() {
     let share = 1_000_000;
     for wallets in [1, share / 2, share] {
@@ -152,4 +158,14 @@ fn holds_leave_room_for_wallets_and_both_for_terms_and_all_fit_another_node_of_t
         assert!(fill(Footprint::allows_terms, |it| it.index_bytes += 100) > 10_000);
         assert!(u64::from(used.as_wallets()) <= share);
     }
+}
+
+/// Each group has its own bound, and all can be reached together while a group that they pay is slow.
+#[test]
+#[should_panic(expected = "open Prepares have no share")]
+fn known_bug_open_prepares_do_not_fit_beside_a_full_ledger() {
+    let (it, groups) = (Budget::of(4 * GIB, None), 18);
+    let shares = room_bytes(it.wallets, 2) + it.filter_bytes + it.retained_log_bytes / 3;
+    let prepares = groups * 2 * crate::sizes::UNFINISHED_BYTES_MAX as u64;
+    assert!(shares + 2 * it.history_bytes + prepares <= 4 * GIB, "open Prepares have no share");
 }

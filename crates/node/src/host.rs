@@ -5,6 +5,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
@@ -14,6 +15,25 @@ pub fn memory_bytes(nodes_on_host: usize) -> u64 {
     let shared = shared_memory_bytes("/".as_ref()).map(|bytes| bytes / nodes_on_host.max(1) as u64);
     let own = [Resource::Data, Resource::As].map(|resource| getrlimit(resource).current);
     shared.into_iter().chain(own.into_iter().flatten()).min().unwrap_or(u64::MAX)
+}
+
+/// What counts against [`memory_bytes`]. The kernel can drop the pages of files, but a limit on data counts addresses.
+pub fn used_bytes() -> u64 {
+    static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    static IS_LIMITED: LazyLock<bool> =
+        LazyLock::new(|| getrlimit(Resource::Data).current.is_some());
+    let [_, resident, of_files, _, _, data] = STATM.as_ref().map_or([0; 6], numbers_in);
+    let pages = if *IS_LIMITED { data } else { resident.saturating_sub(of_files) };
+    pages * rustix::param::page_size() as u64
+}
+
+/// The first so many. Any that are missing are zero.
+fn numbers_in<const N: usize>(file: &File) -> [u64; N] {
+    let mut text = [0; 192];
+    let length = file.read_at(&mut text, 0).unwrap_or(0);
+    let words = str::from_utf8(&text[..length]).unwrap_or("").split_ascii_whitespace();
+    let mut numbers = words.filter_map(|word| word.parse().ok());
+    std::array::from_fn(|_| numbers.next().unwrap_or(0))
 }
 
 /// The machine's, or the limit of our control group or of any above it. Beyond `memory.high` a process all but stands still.
@@ -53,13 +73,11 @@ impl<const N: usize> Totals<N> {
     }
 
     fn growth(&mut self) -> [u64; N] {
-        let mut text = [0; 192];
-        let length = self.0.read_at(&mut text, 0).unwrap_or(0);
-        let words = str::from_utf8(&text[..length]).unwrap_or("").split_ascii_whitespace();
-        let mut numbers = words.filter_map(|word| word.parse::<u64>().ok());
-        self.1.each_mut().map(|total| {
-            let now = numbers.next().unwrap_or(*total);
-            now.saturating_sub(std::mem::replace(total, now))
+        let now: [u64; N] = numbers_in(&self.0);
+        std::array::from_fn(|at| {
+            let before = self.1[at];
+            self.1[at] = now[at].max(before);
+            self.1[at] - before
         })
     }
 }

@@ -71,6 +71,7 @@ pub use meridian_store::{EXIT_DISK_FAILED, OpenError};
 pub use newest_file::{caught_up, take_file};
 pub use observe::resident_bytes;
 pub use past::PastFile;
+pub use port::crowding::Crowding;
 pub use restore::{Founders, GroupBuilder};
 pub use service::thread_serves_callers;
 pub use start::{create, run};

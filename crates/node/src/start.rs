@@ -125,6 +125,7 @@ pub fn run(
         tracing::warn!(descriptors, places.api, "the limit on open files allows fewer connections");
     }
     let ports = Ports::new(places, budget.token_bytes);
+    port::crowding::watch(&ports, budget);
     let transport = Transport::start(
         peers_thread,
         (peer, ports.peer.clone()),

@@ -440,7 +440,10 @@ fn a_long_cluster_file_is_not_copied_for_all_who_ask_at_once() {
 }
 
 fn most_resident(cluster: &Cluster) -> usize {
-    let pid = cluster.fleet.process("node0").unwrap().pid;
+    most_resident_of(cluster.fleet.process("node0").unwrap().pid)
+}
+
+pub fn most_resident_of(pid: impl std::fmt::Display) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find_map(|it| it.strip_prefix("VmHWM:")).unwrap();
     line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10

@@ -92,15 +92,12 @@ fn holds_that_the_smallest_node_has_no_memory_for_are_refused() {
     assert!(confine(&mut cluster).is_running());
 }
 
-#[test]
-fn a_small_node_outlives_callers_of_every_role_who_keep_all_that_they_may() {
-    let mut cluster = Cluster::start_with(&LocalLayout { lanes: 1, ..small() });
-    let mut node = Confined::start(&mut cluster, &format!("-d {}", 1 << 20));
+/// Callers of every role keep all that they may.
+fn flood(cluster: &Cluster, node: &mut Confined) {
     // Each stream keeps a buffer of the size of its longest message.
     let (batch, mut crowd) = (message(&field(15, &vec![0; MESSAGE_BYTES_MAX - 16])), vec![]);
     for role in Role::MAIN.repeat(8) {
-        let (raw, head) =
-            (crowd.push_mut(Raw::connect(&cluster, 0)), head(&cluster, role, EXCHANGE));
+        let (raw, head) = (crowd.push_mut(Raw::connect(cluster, 0)), head(cluster, role, EXCHANGE));
         // The node may close it.
         let _ = streams(12).try_for_each(|stream| {
             raw.begin(stream, &head).and_then(|()| raw.data(stream, &batch))?;
@@ -109,4 +106,40 @@ fn a_small_node_outlives_callers_of_every_role_who_keep_all_that_they_may() {
         crowd.retain_mut(|raw| raw.settle().is_ok());
         assert!(node.is_running());
     }
+}
+
+#[test]
+fn a_small_node_outlives_callers_of_every_role_who_keep_all_that_they_may() {
+    let mut cluster = Cluster::start_with(&LocalLayout { lanes: 1, ..small() });
+    let mut node = Confined::start(&mut cluster, &format!("-d {}", 1 << 20));
+    flood(&cluster, &mut node);
+}
+
+/// An ordinary caller's connection outlasts the flood.
+fn flood_a_full_node(confine: impl FnOnce(&mut Cluster) -> Confined) -> (Confined, Cluster) {
+    let mut cluster = Cluster::start_with(&LocalLayout { lanes: 1, ..small() });
+    let mut node = confine(&mut cluster);
+    cluster.open(meridian_model::memory::wallets_within(MEMORY) / 10 * 9, 100);
+    let mut ordinary = Raw::connect(&cluster, 0);
+    ordinary.begin(1, &head(&cluster, Role::Payer, EXCHANGE)).unwrap();
+    flood(&cluster, &mut node);
+    ordinary.settle().unwrap();
+    cluster.pay(1, &[(1, -1), (2, 1)]);
+    (node, cluster)
+}
+
+#[test]
+fn a_flood_of_callers_fits_beside_a_full_ledger_under_a_limit_on_data() {
+    assert!(flood_a_full_node(confine).0.is_running());
+}
+
+#[test]
+fn a_flood_of_callers_fits_beside_a_full_ledger_in_the_machines_memory() {
+    let meminfo = tempfile::NamedTempFile::new().unwrap();
+    // The three nodes share the machine.
+    std::fs::write(&meminfo, format!("MemTotal: {} kB", (3 * MEMORY) >> 10)).unwrap();
+    let mount = format!("mount --bind {} /proc/meminfo", meminfo.path().display());
+    let (node, _cluster) = flood_a_full_node(|cluster| Confined::with_mounts(cluster, &mount));
+    let most = crate::memory::most_resident_of(node.0.id()) as u64;
+    assert!(most < MEMORY, "it took {} MiB", most >> 20);
 }

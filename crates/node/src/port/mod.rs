@@ -7,6 +7,7 @@
 //! The numbers are in [`meridian_model::limits`], and the rules in [`places`], [`turns`], [`screen`] and [`usage`].
 
 pub mod congestion;
+pub mod crowding;
 mod places;
 mod refusals;
 mod screen;
@@ -229,16 +230,11 @@ impl Port {
         self.opened.elapsed().as_millis() as u64
     }
 
-    /// Memory that has long stood still counts for more, so a busy honest connection outlasts a
-    /// crowd of smaller ones that do nothing.
     #[cold]
     fn free_memory_of(&self, role: Role) {
         while self.token_bytes[role as usize].load(Relaxed) > self.token_bytes_max {
             let now = self.millis();
-            let burden = |place: &&Arc<Place>| {
-                place.bytes() as u64
-                    * (100 + now.saturating_sub(place.used_at.load(Relaxed)).min(1_000))
-            };
+            let burden = |place: &&Arc<Place>| place.burden(place.bytes(), now);
             let places = self.places.lock();
             let token = heaviest(places.of(role).map(|it| (it.token(), it.bytes() as u64)));
             let own = places.of(role).filter(|it| Some(it.token()) == token);
@@ -443,6 +439,12 @@ impl Place {
 
     fn bytes(&self) -> usize {
         self.usage.lock().as_ref().map_or(0, Usage::bytes)
+    }
+
+    /// Memory that has long stood still counts for more, so a busy honest connection outlasts a
+    /// crowd of smaller ones that do nothing.
+    fn burden(&self, bytes: usize, now: u64) -> u64 {
+        bytes as u64 * (100 + now.saturating_sub(self.used_at.load(Relaxed)).min(1_000))
     }
 
     /// Whether it may be given so much more memory.

@@ -69,6 +69,11 @@ impl<T> Places<T> {
         self.known[role as usize].values()
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &T> {
+        let strangers = self.strangers.values().flat_map(BTreeMap::values);
+        strangers.chain(self.known.iter().flat_map(BTreeMap::values))
+    }
+
     pub fn remember(&mut self, address: IpAddr) {
         self.shown_from.retain(|&other| other != address);
         self.shown_from.truncate(ADDRESSES_REMEMBERED - 1);
