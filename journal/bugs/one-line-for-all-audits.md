@@ -8,6 +8,6 @@
 
 **What it costs.** Nothing.
 
-**What is left.** Callers that share a token share its line. And an audit that waits keeps the totals of its scan, which are not charged. In that trial the node grew by 509 MiB, so a longer line may exceed the token's 512.
+**What is left.** Callers that share a token share its line.
 
 **The test** is `an_answer_waits_only_for_those_of_its_own_token`, in `crates/node/src/service/answering.rs`.

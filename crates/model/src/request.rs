@@ -268,14 +268,28 @@ impl Total {
     /// `totals` has one for each currency, in their order.
     pub fn add_to(self, totals: &mut Vec<Self>) {
         match totals.binary_search_by_key(&self.currency, |total| total.currency) {
-            Ok(at) => {
-                totals[at].wallets += self.wallets;
-                totals[at].balance += self.balance;
-                totals[at].opening_balance += self.opening_balance;
-                totals[at].fingerprint += self.fingerprint;
-            }
+            Ok(at) => totals[at].add(&self),
             Err(at) => totals.insert(at, self),
         }
+    }
+
+    /// Leaves one for each currency, in their order. To add each by itself would move all the others.
+    pub fn merge(totals: &mut Vec<Self>) {
+        totals.sort_by_key(|it| it.currency);
+        totals.dedup_by(|next, kept| {
+            let is_same = next.currency == kept.currency;
+            if is_same {
+                kept.add(next);
+            }
+            is_same
+        });
+    }
+
+    fn add(&mut self, more: &Self) {
+        self.wallets += more.wallets;
+        self.balance += more.balance;
+        self.opening_balance += more.opening_balance;
+        self.fingerprint += more.fingerprint;
     }
 }
 

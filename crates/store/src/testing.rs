@@ -1,6 +1,7 @@
 //! Seeded mutation, for fuzzing the decoders, and tests that watch what the store asks of its disk.
 
 mod archive;
+mod currencies;
 mod debits;
 mod failed_writes;
 mod legacy;

@@ -65,6 +65,14 @@ impl<T: Part> Out<T> {
         Ok(())
     }
 
+    /// The same, before it waits for its `turn`. It keeps them meanwhile, and a line can be long.
+    pub async fn wait_with(&self, totals: &[Total], turn: impl Future) -> Result<(), Status> {
+        self.make_room_for(totals)?;
+        drop(turn.await);
+        // Its connection may have been closed since.
+        super::check_room(&self.place, 0)
+    }
+
     pub async fn send(&self, part: T) -> Result<(), Status> {
         self.is_pinned.fetch_or(part.pins_its_client(), Relaxed);
         let sent = self.parts.send(Ok(part));
@@ -465,7 +473,8 @@ impl LongRead {
         let (mut pages, mut totals) = (self.all_pages(Scan::Totals { from: 0 }), vec![]);
         while let Some(page) = pages.try_next().await? {
             let Rows::Totals(more) = page else { panic!("a page of totals has other rows") };
-            more.into_iter().for_each(|more| more.add_to(&mut totals));
+            totals.extend(more);
+            Total::merge(&mut totals);
         }
         Ok(totals)
     }
@@ -497,4 +506,28 @@ pub fn empty_audit_part(timestamp: i64) -> pb::AuditPart {
 fn a_timestamp_is_waited_for_beyond_a_second_only_between_regions_that_are_far_apart() {
     let wait = |millis| timestamp_wait(Duration::from_millis(millis), Duration::ZERO).as_millis();
     assert_eq!([0, 180, 480].map(wait), [900, 900, 2_400]);
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn the_totals_of_audits_that_wait_in_line_count_against_their_connection() {
+    use meridian_model::limits::ADMITTED_BYTES;
+    use meridian_model::{Currency, Terms};
+    let accepted = super::rig::accept_one().await.unwrap();
+    accepted.place.identify(meridian_cluster::Role::Auditor, 0);
+    let out = || Out::<pb::AuditPart> {
+        parts: mpsc::channel(1).0,
+        reader: None,
+        place: accepted.place.clone(),
+        charge: Arc::new(Mutex::new(accepted.place.charge(0))),
+        is_pinned: Arc::default(),
+    };
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+    let totals = vec![Total::of(terms, []); ADMITTED_BYTES / TOTAL_BYTES / 2];
+    let (audits, mut waiting) = ([out(), out(), out()], vec![]);
+    for audit in &audits {
+        let wait = audit.wait_with(&totals, std::future::pending::<()>());
+        waiting.push(futures_util::poll!(std::pin::pin!(wait)).is_pending());
+    }
+    assert_eq!(waiting, [true, true, false]);
 }

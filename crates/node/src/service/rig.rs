@@ -72,7 +72,7 @@ impl Stream {
 }
 
 /// A place at a port, against which a connection's memory is counted.
-async fn accept_one() -> anyhow::Result<Accepted> {
+pub(super) async fn accept_one() -> anyhow::Result<Accepted> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     let _caller = TcpStream::connect(listener.local_addr()?)?;
     let (taken, mut accepted) = mpsc::unbounded_channel();

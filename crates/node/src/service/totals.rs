@@ -94,9 +94,7 @@ impl Totals {
             move |out| async move {
                 let totals = totals.await?;
                 // All who shared the scan wake together.
-                let turn = this.answering.turn(role).await;
-                out.make_room_for(&totals)?;
-                drop(turn);
+                out.wait_with(&totals, this.answering.turn(role)).await?;
                 out.send(pb::AuditPart { end: Some(pb::End::default()), ..Default::default() })
                     .await
             },

@@ -116,9 +116,11 @@ impl Book {
                 };
                 total.post(wallet.id, i128::from(then) - i128::from(wallet.balance));
             }
-            total.add_to(totals);
             slots.start += total.wallets as Slot;
+            totals.push(total);
         }
+        Total::merge(totals);
+        totals.shrink_to_fit();
         if let Some(sums) = sums.filter(|it| it.slots().end == slots.start) {
             self.shelf.sums.lock().retain(|it| !Arc::ptr_eq(&it.1, &sums));
         }
