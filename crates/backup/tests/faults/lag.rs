@@ -60,3 +60,12 @@ async fn all_that_no_decline_can_still_join_is_stored_when_the_cluster_fails() {
         world.assert_restores_the_cluster(world.last_reported()).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "versions are left behind")]
+async fn known_bug_a_store_with_object_lock_keeps_a_head_for_each_second() {
+    let world = World::new(1);
+    world.follow(60_000).await;
+    let count = world.store.state().overwritten;
+    assert!(count < 10, "{count} versions are left behind");
+}

@@ -20,6 +20,8 @@ pub struct State {
     pub failures: f64,
     /// Every read of this object fails.
     pub unreadable: Option<String>,
+    /// How many versions an object that is written again has left behind, where none can be deleted.
+    pub overwritten: usize,
     /// Of every object.
     pub modified: Timestamp,
 }
@@ -34,6 +36,7 @@ impl Store {
                 millis_max: 20,
                 failures: 0.0,
                 unreadable: None,
+                overwritten: 0,
                 modified: Timestamp::MAX,
             }
             .into(),
@@ -87,6 +90,8 @@ impl Objects for Store {
     }
 
     fn put(&self, name: String, bytes: Vec<u8>) -> BoxFuture<'_, Result<()>> {
+        let is_there = self.state().objects.contains_key(&name);
+        self.state().overwritten += usize::from(is_there);
         self.request(|all| {
             all.insert(name, bytes);
             Ok(())

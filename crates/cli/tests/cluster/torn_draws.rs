@@ -34,7 +34,11 @@ fn refund(id: TransferId, amount: i64) -> Transfer {
 }
 
 /// What such a cluster tells a backup.
-struct Torn;
+#[derive(Clone, Copy)]
+struct Torn {
+    /// Otherwise it is as release 0.3.0 restored it: with the shop's leg, and no trace of what that was for.
+    has_the_refund: bool,
+}
 
 impl Source for Torn {
     fn cluster_id(&self) -> &str {
@@ -54,12 +58,13 @@ impl Source for Torn {
     }
 
     async fn audit(&self, _: Option<Timestamp>) -> Result<Audited> {
-        let fingerprint = Fingerprint::of_wallets(TERMS, [(PAYER, 97), (SHOP, 103)]);
+        let payer = if self.has_the_refund { 97 } else { 91 };
+        let fingerprint = Fingerprint::of_wallets(TERMS, [(PAYER, payer), (SHOP, 103)]);
         Ok(Audited { at: after(100), fingerprint })
     }
 
     fn feed(&self, _: Query) -> impl Feed {
-        Self
+        *self
     }
 
     async fn lost_records(&self, _: Timestamp) -> Result<Vec<LostRecord>> {
@@ -72,6 +77,9 @@ impl Source for Torn {
             HalfApplied { position, missing, unrecorded, held: vec![], drawn }
         };
         let (back, original) = (vec![Leg { wallet: SHOP, change: -6 }], payment().identity);
+        if !self.has_the_refund {
+            return Ok(vec![half(70, vec![], back, vec![])]);
+        }
         let drawn = [PAYER, SHOP].map(|wallet| Draw { original, wallet, amount: 6 }).into();
         Ok(vec![half(70, back.clone(), vec![], vec![]), half(80, vec![], back, drawn)])
     }
@@ -87,7 +95,7 @@ impl Feed for Torn {
         let mut refund = refund(70, 6);
         let step = |wallet| Step { wallet, currency: TERMS.currency, action: Action::Post };
         refund.operation.as_mut().unwrap().plan.steps = [PAYER, SHOP].map(step).into();
-        for transfer in [payment(), refund] {
+        for transfer in [payment()].into_iter().chain(self.has_the_refund.then_some(refund)) {
             let outcome = Outcome::confirmed(after(transfer.identity.id));
             let position = Position { timestamp: outcome.timestamp, identity: transfer.identity };
             let kind = Kind::Decided { transfer, outcome, currency: TERMS.currency };
@@ -99,12 +107,27 @@ impl Feed for Torn {
     }
 }
 
-#[test]
-fn a_restore_counts_a_refund_once_although_its_leg_was_posted_late() {
+fn back_up(source: Torn) -> tempfile::TempDir {
     let place = tempfile::tempdir().unwrap();
     let location = Location::parse(place.path().to_str().unwrap(), |_| None).unwrap();
-    block_on(Writer::new(&Repository::new(Arc::new(location), None), &Torn).catch_up()).unwrap();
+    block_on(Writer::new(&Repository::new(Arc::new(location), None), &source).catch_up()).unwrap();
+    place
+}
 
+#[test]
+#[should_panic(expected = "it is refunded twice")]
+fn known_bug_a_refund_that_release_0_3_0_restored_in_part_stays_uncounted() {
+    let reason = {
+        let place = back_up(Torn { has_the_refund: false });
+        let new = restore(place.path(), "");
+        block_on(new.client.transfer(refund(71, 9))).unwrap().reason
+    };
+    assert_eq!(reason, Some(Reason::Exceeded), "it is refunded twice");
+}
+
+#[test]
+fn a_restore_counts_a_refund_once_although_its_leg_was_posted_late() {
+    let place = back_up(Torn { has_the_refund: true });
     for shards in [1, 3] {
         let new = restore(place.path(), &format!("--shards {shards}"));
         let reason = |it| block_on(new.client.transfer(it)).unwrap().reason;

@@ -2,7 +2,8 @@
 
 use meridian_engine::Limits;
 use meridian_model::{
-    Endpoint, Failure, Found, Position, Reply, Request, Rows, Scan, Verdict, WalletId, feed,
+    Currency, Endpoint, Failure, Found, Position, Reply, Request, Rows, Scan, Terms, Verdict,
+    WalletId, feed,
 };
 use meridian_sim::{ArchiveFault, CallId, Fault, Shape, Violation};
 use meridian_time::{Span, Timestamp};
@@ -160,6 +161,44 @@ fn a_group_that_was_written_off_is_read_only_until_every_other_has_answered() ->
     assert_eq!(story.repeat(payment), story.half_applied(payment));
     assert_eq!(story.balances(&[bob]), [1]);
     Ok(())
+}
+
+/// Bob's group still has the payment, so the owner's could be rebuilt from it.
+#[test]
+#[should_panic(expected = "money is not conserved")]
+fn known_bug_a_written_off_group_serves_without_the_legs_that_others_still_know() {
+    let Loss { mut story, wallets: [alice, _, bob, _], .. } = lose_payments(1).unwrap();
+    let [lost @ .., _] = story.nodes(0);
+    story.write_off(&lost).unwrap();
+    let total: i64 = story.balances(&[alice, bob]).iter().sum();
+    assert_eq!(total, 10_000, "money is not conserved");
+}
+
+/// Bob's group pays so many thousand wallets of its own during the loss.
+fn pays_soon_after_a_write_off(thousands: usize) -> Result<bool, Violation> {
+    let Loss { mut story, wallets: [alice, ada, bob, _], .. } = lose_payments(1)?;
+    let (sharding, [lost @ .., _]) = (story.world.topology().sharding, story.nodes(0));
+    let mut others = (1 << 20..).filter(|&it| sharding.group_of(it) == 1);
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 1, overdraft_limit: 0 };
+    for _ in 0..thousands {
+        let wallets = Vec::from_iter(others.by_ref().take(999));
+        let legs = Vec::from_iter(wallets.iter().map(|&it| (it, -1)).chain([(bob, 999)]));
+        let opening = story.ask(1, Request::Open { terms, wallets });
+        story.reply(opening);
+        assert!(story.pays(&legs));
+    }
+    story.begin_write_off(&lost, "write_offs")?;
+    story.wait(SECOND * 3)?;
+    let payment = story.send(&[(alice, -1), (ada, 1)]);
+    story.wait(MOMENT * 100)?;
+    Ok(matches!(story.world.calls()[payment].reply(), Some(Reply::Transfer(_))))
+}
+
+#[test]
+#[should_panic(expected = "it is still read-only")]
+fn known_bug_a_group_is_read_only_for_as_long_as_its_peers_read_their_changed_wallets() {
+    assert!(pays_soon_after_a_write_off(1).unwrap());
+    assert!(pays_soon_after_a_write_off(300).unwrap(), "it is still read-only");
 }
 
 #[test]

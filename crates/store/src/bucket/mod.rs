@@ -342,3 +342,12 @@ impl Bucket {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the caches have no share")]
+fn known_bug_the_archives_caches_do_not_fit_beside_a_full_ledger() {
+    // All that the shares leave for the program, besides what its callers may keep.
+    let spare = meridian_model::memory::Budget::of(1 << 30, None).caller_bytes;
+    let caches = CACHE_BYTES + crate::runs::stub_reads::ANSWERS_BYTES;
+    assert!(caches <= spare, "the caches have no share");
+}

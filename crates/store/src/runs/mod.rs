@@ -26,7 +26,7 @@ mod sieve;
 mod sieves;
 mod staging;
 mod stub;
-mod stub_reads;
+pub(crate) mod stub_reads;
 mod summary;
 mod sums;
 mod sums_above;

@@ -298,6 +298,18 @@ fn no_question_makes_a_node_panic() {
     assert!(answered > 100);
 }
 
+#[test]
+#[should_panic(expected = "its objects stay")]
+fn known_bug_the_objects_of_a_replica_that_is_gone_are_never_deleted() {
+    let mut group = Group::new();
+    let [gone, ..] = [0, 1, 2].map(|it| group.archive(it));
+    group.rebuild(0, 1);
+    group.tend_until("it has its own", || group.lacking(0) == 0);
+    group.tend_until("all have tended them", || true);
+    let objects = group.bucket.objects.lock().clone();
+    assert!(gone.iter().all(|it| !objects.contains_key(it)), "its objects stay");
+}
+
 /// Each run is still sound on some replica.
 #[test]
 #[should_panic(expected = "nothing is mended")]
