@@ -18,7 +18,10 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [denials](denials.md): why a lease cannot say that a transfer has no outcome.
 - [draws-starved](draws-starved.md): captures of one hold starved. †
 - [freezes-and-the-queue](freezes-and-the-queue.md): debits held off a freeze, and a change of terms stopped a merchant. †
+- [freeze-lifted-another](freeze-lifted-another.md): of two freezes at one moment, the later lifted the other.
+- [rider-in-an-idle-group](rider-in-an-idle-group.md): a debit rode on a stuck credit in an idle group.
 - [invalid-but-paid](invalid-but-paid.md): a capture was called invalid, and was paid.
+- [freed-payers-counted-as-legs](freed-payers-counted-as-legs.md): a capture of three legs had too many.
 - [last-draw-left-out](last-draw-left-out.md): `Draws` left out the row of the largest wallet and id.
 - [opening-miscounted](opening-miscounted.md): an opening said that its own wallets had existed before.
 - [pages-behind-a-stopped-group](pages-behind-a-stopped-group.md): a stopped group stopped healthy groups' feeds and statements. †
@@ -74,6 +77,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [leader-without-the-store](leader-without-the-store.md) †: a node that alone could not reach the archive's store kept the lead.
 - [wide-replacement](wide-replacement.md): the replacement of a wide hold ended every node.
 - [memory-was-not-counted](memory-was-not-counted.md): wide payouts and open holds ran nodes out of memory.
+- [another-program-filled-the-disk](another-program-filled-the-disk.md): a node exited when another program filled its disk.
 - [check-of-holds-took-the-lane](check-of-holds-took-the-lane.md): the check of four million reservations was paced by wallets alone.
 - [full-line-for-the-disk](full-line-for-the-disk.md): a flood of old ids made a lane refuse reads of the present.
 
@@ -107,6 +111,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [verify-passed-a-shortened-series](verify-passed-a-shortened-series.md): `verify` passed an older series that had lost its end.
 - [hosts-restored-different-times](hosts-restored-different-times.md) †: hosts that had restored different times formed one cluster.
 - [absence-proved-after-a-restore](absence-proved-after-a-restore.md): a receipt proved that a confirmed payment was absent.
+- [sealed-beside-a-rollback](sealed-beside-a-rollback.md): a seal vouched for a ledger whose groups disagreed.
 - [receipts-behind-a-changed-seal](receipts-behind-a-changed-seal.md): intact seals gave no receipts, and `verify` left out what was signed.
 - [backup-status-ignored-an-end](backup-status-ignored-an-end.md): `backup status` named a time that could not be restored.
 - [backup-unreadable-later-segment](backup-unreadable-later-segment.md): one unreadable segment blocked the restore of all earlier times.
@@ -114,6 +119,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [watermark-of-an-empty-partition](watermark-of-an-empty-partition.md): a partition without groups sent a watermark from the future.
 - [seals-of-old-restores-and-holds](seals-of-old-restores-and-holds.md): a receipt proved too much after an old restore, and too little of a hold.
 - [feed-waited-for-the-present](feed-waited-for-the-present.md): every page of the feed waited a round trip or two between regions.
+- [feed-without-its-last-watermark](feed-without-its-last-watermark.md): a feed that resumed from the highest id ended with no watermark.
 
 ## The references, and one machine's clock
 For the rules as they stand, see clock.md.
@@ -367,6 +373,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [voided-hold-came-back](voided-hold-came-back.md) †: a lost hold came back after its void, and was captured.
 - [captures-lost-in-turn](captures-lost-in-turn.md) †: two write-offs let captures exceed their hold, and a returning disk let a resend pay twice.
 - [lost-ends-of-holds](lost-ends-of-holds.md): the lost end of a hold was counted wrongly, in two ways.
+- [audit-asked-to-correct-a-late-leg](audit-asked-to-correct-a-late-leg.md): the audit asked to correct a leg whose money was right.
 - [lost-draw-in-a-tie](lost-draw-in-a-tie.md): a lost refund was paid twice if a payment shared its timestamp.
 - [export-after-a-write-off](export-after-a-write-off.md): an export listed legs that were never posted.
 - [confirmed-before-the-review](confirmed-before-the-review.md): a lost leg of an old release was called confirmed for a time.
@@ -541,6 +548,7 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [totals-for-every-audit](totals-for-every-audit.md): an auditor could run a node out of memory with audits of many currencies.
 - [file-for-every-caller](file-for-every-caller.md): an auditor could run a node out of memory by asking for a long cluster file.
 - [one-line-for-all-audits](one-line-for-all-audits.md): an auditor's flood could hold up an operator's audit.
+- [thousands-of-currencies](thousands-of-currencies.md): their audits held up a lane, and filled a node.
 - [clients-that-hung](clients-that-hung.md): clients hung, or gave up when they could have gone on.
 - [denied-but-done](denied-but-done.md): a client said "denied" of something that had happened.
 - [last-try-on-a-full-disk](last-try-on-a-full-disk.md): a refusal for a full disk sometimes ended as unknown.

@@ -13,3 +13,4 @@
 **The cost.** Such a restore may go without the comparison with the next audit, as it does when that segment is missing.
 
 **What is left.** A series that an earlier release began is still blocked, as `known_bug_an_unreadable_later_segment…` shows. A backup in a new place ends that.
+No fix exists for such a series. In one run the unreadable segment has a decline that 0.3.0 filed late, and that is dated before the time to restore. In the other it has none. Every object that can be read is the same in both, and a restore without that decline would let its resend be paid.

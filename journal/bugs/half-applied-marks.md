@@ -45,3 +45,5 @@ Format 27 has two more messages, one more record, and 32 bytes of the checkpoint
 **What is left.** `status` counts marks, whether or not their legs are back. A hold's debit [is no longer posted late](voided-hold-came-back.md).
 A leg that was posted late under format 26 was not found, and the whole transfer was called half applied. [A search](../repairs-of-old-data.md) now finds it.
 The test of the cost is `known_bug_a_resend_of_a_marked_transfer_waits_for_a_stopped_group`.
+No rule in the owner's group ends that wait. In one run the stopped group had posted the leg late, and in the other it had not. It tells nobody, since a second write-off could take the leg again, so the owner has the same log in both.
+If it did tell, it could still stop between the posting and the telling. "Half applied" would make an operator pay twice in the first run, and "confirmed" is false in the second.

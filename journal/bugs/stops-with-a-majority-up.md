@@ -62,3 +62,14 @@ So a fix seems possible, with a new exchange among all nodes. It would not help 
   A start would have to wait for the spares, which trades this for a stop after each power cut beside a dead spare. `replace` mends it.
 - **`a_dead_node_is_not_replaced…`.** A census does without a third of the machines. If a group could move by a file that another third lacks, then restoring the last third would hide the move, where it now takes half (`models/census.pml`).
   We tried that limit. It ends the stop, but it is the model's failing case `NODES=12 UNTOLD=4`, so it was not kept.
+
+## Whether the masters help
+Masters now [hear how old each disk is](../masters-as-a-fence.md), so the first rows were weighed again. They stay.
+
+| idea | the run that loses a transfer |
+|---|---|
+| B rejoins if its disk is as new as its masters last heard. | They hear five times a second. B and C confirm a transfer after the last report, and B's disk is put back to that report. |
+| B tells the masters before it votes in a new term, and rejoins if A has led ever since. | With three machines, B's own master and C's are a majority. B and C elect C and confirm a transfer, C dies, and B's master is put back with B. A's master has heard nothing in either run. |
+| B's masters confirm each write. | None, but only if they are on other machines, and they would be on the path of every commit. That is what a fourth replica already is. |
+
+With five replicas, or two dead of six, the same runs apply to the voters that the survivors' quorums share. A dropped voter and a missing region differ in who was written off or cut off, of which a disk's age says nothing.
