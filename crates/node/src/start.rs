@@ -126,6 +126,7 @@ pub fn run(
     }
     let ports = Ports::new(places, budget.token_bytes);
     let followed = Arc::new(ArcSwap::from_pointee(cluster.clone()));
+    port::crowding::watch(&ports, budget);
     let transport = Transport::start(
         peers_thread,
         (peer, ports.peer.clone()),
@@ -181,6 +182,7 @@ pub fn run(
     start_lanes(&node, (&topology, limits), stored, &crew, &mark)?;
     past.keep_saving(node.lanes.clone(), node.disk_watch.clone(), mark.clone())?;
 
+    meridian_store::wait_for_room_from_now_on();
     let side = spawn_runtime("http".into(), Default::default)?;
     node.expire_tokens();
     let reads = service::start(&node, api)?;

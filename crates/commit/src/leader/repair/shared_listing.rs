@@ -44,7 +44,7 @@ impl<B: Book> Leader<'_, B> {
     pub(crate) fn note_for(&self, plan: &GroupPlan) -> Option<DrawNote> {
         let draw =
             plan.draw.as_ref().filter(|it| it.needs_note(self.group(), self.ledger.sharding))?;
-        let amounts = meridian_money::draws(draw).map(|it| (it.wallet, it.amount)).collect();
+        let amounts = meridian_money::noted_draws(draw);
         let original = draw.original().filter(|_| self.makes_repairs() || self.was_noted(draw))?;
         Some(DrawNote { original, amounts })
     }
@@ -156,10 +156,11 @@ impl<B: Book> Leader<'_, B> {
         }) {
             return None;
         }
-        Some(match self.ledger.state.agreement.may_have_posted(peer, after) {
+        let agreement = &self.ledger.state.agreement;
+        Some(match agreement.may_have_posted(peer, after) {
             true => SharedCursor::Transfers {
                 after: Position::end_of(after),
-                until: self.leadership.floor,
+                until: self.leadership.floor.min(agreement.last_posted_with(peer)),
             },
             false => first_draws(after),
         })
