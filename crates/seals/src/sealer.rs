@@ -5,11 +5,11 @@
 //!
 //! - reads again the sealed periods that the loss can have touched, and goes on past any that differ only if told to;
 //! - declares doubt up to the present, since the ledger tells when a loss began, and not when it ended.
-//!   After a restore that is the present of the former cluster, whose time may have been ahead of this one's.
+//!   It does so too while groups disagree. After a restore that is the present of the former cluster, whose time may have been ahead of this one's.
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_model::feed::{Event, History};
-use meridian_time::{Span, Timestamp};
+use meridian_time::Timestamp;
 
 use crate::folder::Writer;
 use crate::outcome::Edition;
@@ -21,8 +21,10 @@ pub trait Ledger {
     fn cluster_id(&self) -> &str;
     /// False only if it is known to have begun empty.
     fn may_be_restored(&self) -> bool;
-    /// After a restore, the most by which the former cluster's time can be above this one's.
-    fn former_lead(&self) -> Span;
+    /// After a restore, the latest that the former cluster's time can be while this one's is `now`.
+    fn former_time(&self, now: Timestamp) -> Timestamp;
+    /// Whether its groups have found a loss, or may be about to, that no operator has accepted. No history tells of that.
+    async fn suspects_a_loss(&self) -> bool;
     /// Above every outcome that any caller has been told.
     async fn now(&self) -> Result<Timestamp>;
     /// The digest of all groups' losses below the end of this timestamp.
@@ -103,6 +105,8 @@ pub async fn seal(
     }
 
     let (size, root) = draft(ledger, &writer, (after, until), Edition::NEWEST).await?;
+    // Before the history, which has the loss from the moment at which it is accepted.
+    let suspects_a_loss = ledger.suspects_a_loss().await;
     if ledger.history(until).await? != history {
         bail!(
             "the ledger lost history while it was being read, so nothing was sealed. Run this again"
@@ -113,10 +117,10 @@ pub async fn seal(
         None => ledger.may_be_restored() || history != History::default(),
     };
     let mut doubt_until = last.map_or(Timestamp::ZERO, |it| it.doubt_until);
-    if has_new_loss {
+    if has_new_loss || suspects_a_loss {
         let is_first_here = last.is_none_or(|it| it.cluster != ledger.cluster_id());
-        let lead = if is_first_here { ledger.former_lead() } else { Span::ZERO };
-        doubt_until = doubt_until.max(ledger.now().await? + lead);
+        let now = ledger.now().await?;
+        doubt_until = doubt_until.max(if is_first_here { ledger.former_time(now) } else { now });
     }
     let statement = Statement {
         format: Default::default(),
