@@ -16,7 +16,7 @@ B's counter begins at its boot, so it cannot measure the reboot. In the second r
 If B serves at once, a node M that hears A and B says 102 after N has said 103. That takes one liar and one step, which are both allowed.
 
 So B may serve only a time that N can never have told, and only once N's samples have run out. Those are the silence of 10.5 s and the floor of 113.5. To start at the floor at once would need A to jump too, and would put N below M.
-The nodes cannot release B sooner, since the one on C's machine is as silent as C. A fourth master ends the wait, because the other three are then a quorum.
+The nodes cannot release B sooner, since the one on C's machine is as silent as C. That the wait is so long follows from the samples' life, which is our choice: it is also how long a node serves without masters. A fourth master ends the wait, because the other three are then a quorum.
 
 ## A counter's small jump hides in slow answers
 
@@ -52,12 +52,13 @@ Their bookings differ by their sources' widths, so it must follow their *changes
 
 ## A power cut kills two of six machines
 
-Machines A to D start, and hear neither E nor F. Their masters know of no newer cluster file.
+This one is a trade that we chose, and no proof, since the second run is beyond the assumptions.
+Machines A to D start after an hour, and hear neither E nor F. Their masters know of no newer cluster file.
 
 | | E and F | A to D |
 |---|---|---|
-| The safe run | are dead | were all off for a minute |
-| The other | have run on, and are now cut off | were off for long, and the operator has written them off |
+| The safe run | are dead | were off |
+| The other | have run on, and are now cut off | were off, and the operator has written them off |
 
 In the second run the command could not tell the masters on A to D, which were off. If the four go on, there are two ledgers. Today [the census](../models/census.pml) makes them wait, since it does without less than a third of the machines.
 To do without two of six would trade that wait for the second ledger, after just the write-off that the runbook asks for when four of six are lost. A seventh machine ends the wait, at that price for five of seven.

@@ -471,6 +471,7 @@ fn a_spell_of_slow_answers_from_the_sources_costs_no_more_than_none() -> Ending 
 /// Region 1 takes its time from region 0, whose sources step later. A master that has no offset for the step is in doubt.
 #[test]
 fn a_step_just_as_a_region_sets_its_clocks_is_not_lost() -> Ending {
+    let (mut set_before, mut set_after) = (0, 0);
     for at in (10_400..10_900).step_by(10) {
         let mut run = begin(2, true, None)?;
         run.masters.layout.source_poll = millis(1);
@@ -483,6 +484,7 @@ fn a_step_just_as_a_region_sets_its_clocks_is_not_lost() -> Ending {
         run.step_sources(5..10, millis(-25));
         run.run_for(millis(500))?;
         for host in (5..10).filter(|&it| is_set(&run, it)) {
+            *if were_set.contains(&host) { &mut set_before } else { &mut set_after } += 1;
             let Status { offset, awaits_step, .. } = run.masters.status(host).unwrap();
             assert!(
                 awaits_step && (offset > millis(24) || !were_set.contains(&host)),
@@ -493,6 +495,7 @@ fn a_step_just_as_a_region_sets_its_clocks_is_not_lost() -> Ending {
         run.step_sources(0..5, millis(-25));
         run.run_for(secs(10))?;
     }
+    assert!(set_before > 0 && set_after > 0, "{set_before} before the step, {set_after} after it");
     Ok(())
 }
 
