@@ -5,7 +5,7 @@ mod frames;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology, prefetch_all, prefetch_together};
 use meridian_protocol::batching::{Period, Rounds};
 use meridian_protocol::ports::*;
-use meridian_protocol::wire::{Answer, LedgerMessage, Message, Query, ReplicaId};
+use meridian_protocol::wire::{Answer, CompactSpan, LedgerMessage, Message, Query, ReplicaId};
 use meridian_protocol::{Caller, timing};
 use meridian_replication::replica::FOUNDING;
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -386,7 +386,8 @@ impl<D: Disk> Engine<D> {
             Message::Witness { round, asker, is_cut_off } => {
                 let reading = lane.order.witness_reading(&lane.turn);
                 let reading = reading.filter(|_| is_cut_off || !lane.order.is_cut_off);
-                lane.peers.send(from, Message::Witnessed { round, asker, reading });
+                let lead = CompactSpan::at_least(lane.order.lead);
+                lane.peers.send(from, Message::Witnessed { round, asker, reading, lead });
             }
             Message::WhichEpoch => {
                 lane.peers.send(from, Message::Epoch(lane.turn.config.topology.epoch))
@@ -402,8 +403,8 @@ impl<D: Disk> Engine<D> {
             }
             Message::Ping => lane.peers.send(from, Message::Alive),
             Message::Alive | Message::Witnessed { reading: None, .. } => {}
-            Message::Witnessed { round, asker, reading: Some(reading) } => {
-                self.front.witnessed(lane, from, round, asker, reading);
+            Message::Witnessed { round, asker, reading: Some(reading), lead } => {
+                self.front.witnessed(lane, from, round, asker, (reading, lead.into()));
             }
             Message::Digests { group, ref digests } => {
                 if let Some(group) = self.groups.get_mut(group) {

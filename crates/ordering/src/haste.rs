@@ -27,6 +27,7 @@ impl TimeOrder {
     #[inline]
     fn may_hasten(&self, turn: &Turn) -> bool {
         turn.now >= self.haste_after
+            && self.is_abreast()
             && !self.needs_third_clock(turn)
             && self.clock.is_ok_and(|own| own.latest <= self.proved_past(turn) + AHEAD_MAX)
     }
@@ -121,7 +122,7 @@ impl TimeOrder {
     /// As that leader: the stamp that both clocks vouch for.
     #[inline]
     pub fn second_stamp(&self, turn: &Turn, first: Timestamp) -> Option<Timestamp> {
-        let latest = self.second_reading(turn)?.latest;
+        let latest = self.second_reading(turn).filter(|_| self.is_abreast())?.latest;
         // A Prepare that has waited for a new leader is old, and then our proof shows that we are not ahead.
         let other = first.max(self.proved_past(turn));
         let are_near = latest <= other + AHEAD_MAX && first <= latest + timing::STAMP_AHEAD_MAX;

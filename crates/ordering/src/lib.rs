@@ -40,8 +40,10 @@ pub struct TimeOrder {
     pub gate: Gate,
     /// What a leased read or `Now` waits for. That is all regions while their sources are in doubt.
     pub local_scope: Scope,
-    /// Whether our masters hear no quorum of regions. Only reads of the past are then served.
+    /// Whether our masters know too little of the other regions. Only reads of the past are then served.
     pub is_cut_off: bool,
+    /// How far above our clock another region may have confirmed a transfer. A request for the present first waits that out.
+    pub lead: Span,
     pub proved: Proved,
     leap: Leap,
     /// Whether the last reading was below the time that is proved past.
@@ -63,6 +65,7 @@ impl Default for TimeOrder {
             gate: Gate::default(),
             local_scope: Scope::OwnRegion,
             is_cut_off: false,
+            lead: Span::ZERO,
             proved: Proved::default(),
             leap: Leap::default(),
             is_behind: false,
@@ -83,11 +86,12 @@ impl TimeOrder {
             }
             self.true_latest = own.latest;
             self.is_cut_off = reading.regions == Regions::CutOff;
+            self.lead = reading.regions.lead();
             (self.gate.lag, self.local_scope) = match reading.regions {
                 Regions::One => (None, Scope::OwnRegion),
                 Regions::CutOff => (Some(CUT_OFF_LAG), Scope::AllRegions),
-                Regions::Several { lag, is_in_doubt: false } => (Some(lag), Scope::OwnRegion),
-                Regions::Several { lag, is_in_doubt: true } => (Some(lag), Scope::AllRegions),
+                Regions::Several { lag, is_in_doubt: false, .. } => (Some(lag), Scope::OwnRegion),
+                Regions::Several { lag, is_in_doubt: true, .. } => (Some(lag), Scope::AllRegions),
             };
             let cover = reading.cover.filter(|_| turn.keeps(Safeguard::Cover));
             match own.hull(cover.unwrap_or(own)) {
@@ -116,6 +120,12 @@ impl TimeOrder {
     pub fn clock_for(&self, request: &Request) -> Result<Interval, ClockRefusal> {
         let is_unordered = self.is_cut_off && request.needs_order();
         if is_unordered { Err(ClockRefusal::Unsynchronised) } else { self.clock }
+    }
+
+    /// Whether a request for the present can be stamped by our clock as it is.
+    #[inline]
+    pub fn is_abreast(&self) -> bool {
+        !self.is_cut_off && self.lead == Span::ZERO
     }
 
     pub fn tick(&mut self, turn: &Turn, peers: &mut Peers) {

@@ -215,14 +215,23 @@ impl Interval {
 pub enum Regions {
     #[default]
     One,
-    /// Its masters have not lately heard a quorum of regions, so nothing orders its answers with theirs.
+    /// Its masters have long heard too few regions, so nothing orders its answers with theirs.
     CutOff,
     Several {
         /// How far below its cover lies the time that all regions which may answer have passed.
         lag: Span,
+        /// How far above its cover another region may have confirmed a transfer. It is zero beside a quorum of near regions.
+        lead: Span,
         /// Whether another region's cover may miss its own, as after a step of the sources.
         is_in_doubt: bool,
     },
+}
+
+impl Regions {
+    #[inline]
+    pub fn lead(self) -> Span {
+        if let Self::Several { lead, .. } = self { lead } else { Span::ZERO }
+    }
 }
 
 /// Why a clock will not tell the time. A refusal carries no interval, so none can be used by mistake.

@@ -49,7 +49,8 @@ impl Agreed {
             Some(far) => {
                 cover.latest = cover.latest.max(interval.latest + far.above);
                 let lag = (cover.earliest - (interval.earliest - far.below)).max(Span::ZERO);
-                Regions::Several { lag, is_in_doubt: far.is_in_doubt || now >= self.stale_from }
+                let is_in_doubt = far.is_in_doubt || now >= self.stale_from;
+                Regions::Several { lag, lead: Span::ZERO, is_in_doubt }
             }
         };
         Ok(Reading { interval, cover, regions, offset: self.offset })

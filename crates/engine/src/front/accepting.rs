@@ -27,7 +27,7 @@ impl Front {
             let RequestTime { seen, deadline, .. } = requests.time_of(conditions);
             let own =
                 lane.order.clock.ok().filter(|own| seen < own.latest && counter <= deadline)?;
-            let are_quick = !lane.peers.links.lags.any_unbearable(now) && !lane.order.is_cut_off;
+            let are_quick = !lane.peers.links.lags.any_unbearable(now) && lane.order.is_abreast();
             are_quick.then(|| (own.latest + (deadline - counter), seen))
         };
         let mut last = None;
@@ -177,7 +177,7 @@ impl Front {
         };
         self.admission.start(lane.turn.now, seat, token);
         let admitted = Admitted { ticket, token, deadline, seen, window: Some(seat) };
-        if let Some(small) = SmallRequest::of(&request) {
+        if let Some(small) = SmallRequest::of(&request).filter(|_| lane.order.is_abreast()) {
             return self.add_single(lane, admitted, small);
         }
         let past = read_at(&request).filter(|&at| at < lane.order.proved_past(&lane.turn));

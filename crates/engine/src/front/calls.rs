@@ -60,6 +60,8 @@ pub enum Stage {
     Restamping,
     /// At the gate until the timestamp that it reads at has passed.
     Early,
+    /// At the gate, and out of its window, for the [lead](super::lead) of other regions' clocks.
+    Delayed(Option<Seat>),
     Asking(Asking),
     /// At the gate. A `Now` has no reply yet, because it is read as it leaves.
     Leaving {

@@ -40,6 +40,10 @@ impl Front {
                     id,
                 );
             }
+            if let Stage::Delayed(seat) = call.stage {
+                call.window =
+                    seat.inspect(|&it| self.admission.start(lane.turn.now, it, call.token));
+            }
             return self.start(lane, id, at);
         };
         let answer = answer.take().unwrap_or_else(|| {

@@ -11,6 +11,7 @@ mod answers;
 mod asking;
 mod calls;
 mod candidates;
+mod lead;
 mod leaving;
 mod reads;
 mod rounds;

@@ -11,6 +11,7 @@ use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 
 use super::asking::send;
 use super::calls::Stage;
+use super::lead::Stamp;
 use super::leaving::to_gate;
 use super::slots::IdKind;
 use super::{Front, stale};
@@ -22,7 +23,7 @@ impl Front {
     pub(super) fn seek_stamp(&mut self, lane: &mut Lane, id: CallId, is_ordered_by_clocks: bool) {
         match lane.order.clock {
             Ok(own) if !lane.order.needs_second_clock(&lane.turn) => {
-                self.stamp(lane, id, own.latest)
+                self.take_stamp(lane, id, Stamp::by(lane, own.latest))
             }
             _ if is_ordered_by_clocks => self.witnesses.enqueue_transfer(lane, id),
             _ => self.witnesses.enqueue(id),
@@ -41,7 +42,7 @@ impl Front {
         }
     }
 
-    fn needs_order(&mut self, id: CallId) -> bool {
+    pub(super) fn needs_order(&mut self, id: CallId) -> bool {
         match IdKind::of(id) {
             IdKind::Call | IdKind::Row => {
                 self.calls.get(id).is_some_and(|it| it.request.needs_order())
@@ -56,11 +57,11 @@ impl Front {
         from: Endpoint,
         round: u64,
         asked: Interval,
-        theirs: Interval,
+        theirs: (Interval, Span),
     ) {
         if let Some(stamp) = self.witnesses.hear(lane, from, round, asked, theirs) {
             for (id, stamp) in self.witnesses.take_third(lane, from, round, stamp) {
-                self.stamp(lane, id, stamp);
+                self.take_stamp(lane, id, stamp);
             }
             while let Some((first, id)) = self.witnesses.next_stamped(round) {
                 self.witnesses.soon_stamped().inspect(|&later| self.prefetch(later));
@@ -68,7 +69,7 @@ impl Front {
                 {
                     self.witnesses.await_third(lane, from, (first, id), stamp);
                 } else {
-                    self.stamp(lane, id, stamp);
+                    self.take_stamp(lane, id, stamp);
                 }
             }
         }
@@ -82,20 +83,16 @@ impl Front {
         while let Some((id, stamp)) = self.witnesses.take_checked(lane) {
             let Some((arrived, _)) = self.find(id) else { continue };
             let came_by = own.latest - (lane.turn.now - arrived);
-            if came_by - stamp > ERROR_BOUND_MAX {
+            if came_by - stamp.at > ERROR_BOUND_MAX {
                 self.witnesses.enqueue_transfer(lane, id);
             } else {
                 lane.turn.counters.stamped_alone += 1;
-                self.stamp(lane, id, stamp.max(came_by));
+                self.take_stamp(lane, id, stamp.max(Stamp::by(lane, came_by)));
             }
         }
     }
 
     pub(super) fn stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
-        // It was admitted by a clock that may have stood still since its region had a lease. The sweep refuses it.
-        if lane.order.is_cut_off && self.needs_order(id) {
-            return;
-        }
         match IdKind::of(id) {
             IdKind::Call | IdKind::Row => {}
             IdKind::Reads => return self.stamp_reads(lane, id, stamp),

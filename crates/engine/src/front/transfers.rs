@@ -312,7 +312,7 @@ impl Front {
 
     /// Returns the calls that its packed rows have become.
     #[cold]
-    fn unpack_section(&mut self, lane: &mut Lane, id: CallId) -> Vec<CallId> {
+    pub(super) fn unpack_section(&mut self, lane: &mut Lane, id: CallId) -> Vec<CallId> {
         let Some(sending) = self.transfers.sections.get(id) else { return vec![] };
         let rows = Vec::from_iter((0..sending.rows.len()).filter(|&it| sending.is_packed(it)));
         rows.into_iter().map(|row| self.unpack(lane, id, row)).collect()

@@ -13,10 +13,11 @@ use meridian_model::{Endpoint, NodeId};
 use meridian_protocol::ports::Effect;
 use meridian_protocol::timing;
 use meridian_protocol::wire::{CallId, Fitness, Message};
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Interval, Monotonic, Span};
 use rand::Rng;
 
 use super::candidates::Candidates;
+use super::lead::Stamp;
 use crate::lane::Lane;
 
 const HEDGE_MIN: Span = Span::from_millis(3);
@@ -38,7 +39,7 @@ struct AwaitingThirdClock {
     call: CallId,
     /// Of its first witness.
     machine: Option<u32>,
-    stamp: Timestamp,
+    stamp: Stamp,
     /// When that answered, by the lane's time and by the counter.
     since: Monotonic,
     counter: Monotonic,
@@ -54,9 +55,9 @@ pub struct Witnesses {
     first_round: u64,
     corrections: u64,
     round: u64,
-    /// The `latest` that went with each of the last rounds. A machine that is restored from a snapshot
+    /// Our own stamp at each of the last rounds. A machine that is restored from a snapshot
     /// numbers its rounds again, but does not begin them in the same nanoseconds.
-    questions: VecDeque<Timestamp>,
+    questions: VecDeque<Stamp>,
     /// Each call, with the first round that began after it arrived.
     waiting: VecDeque<(u64, CallId)>,
     awaiting_third_clock: VecDeque<AwaitingThirdClock>,
@@ -179,7 +180,7 @@ impl Witnesses {
         lane: &Lane,
         from: Endpoint,
         (round, call): (u64, CallId),
-        stamp: Timestamp,
+        stamp: Stamp,
     ) {
         let machine = lane.turn.other_machine(from.node);
         self.lacks_check = true;
@@ -199,8 +200,8 @@ impl Witnesses {
         lane: &mut Lane,
         from: Endpoint,
         round: u64,
-        stamp: Timestamp,
-    ) -> Vec<(CallId, Timestamp)> {
+        stamp: Stamp,
+    ) -> Vec<(CallId, Stamp)> {
         let (machine, mut done) = (lane.turn.other_machine(from.node), vec![]);
         self.awaiting_third_clock.retain(|it| {
             let is_third = it.round <= round && it.machine != machine;
@@ -218,7 +219,7 @@ impl Witnesses {
 
     /// The next transfer for which the masters have taken the place of a third clock, with its stamp so far.
     #[inline]
-    pub fn take_checked(&mut self, lane: &Lane) -> Option<(CallId, Timestamp)> {
+    pub fn take_checked(&mut self, lane: &Lane) -> Option<(CallId, Stamp)> {
         let checked = self
             .awaiting_third_clock
             .pop_front_if(|it| lane.order.third_clock.is_checked_after(it.counter))?;
@@ -317,7 +318,7 @@ impl Witnesses {
         if self.questions.len() == QUESTIONS_MAX {
             self.questions.pop_front();
         }
-        self.questions.push_back(own.latest);
+        self.questions.push_back(Stamp::by(lane, own.latest));
         self.asked_at = lane.turn.now;
         self.unanswered_since.get_or_insert(lane.turn.now);
         lane.turn.counters.witness_rounds += 1;
@@ -361,8 +362,8 @@ impl Witnesses {
         from: Endpoint,
         round: u64,
         asked: Interval,
-        theirs: Interval,
-    ) -> Option<Timestamp> {
+        (theirs, lead): (Interval, Span),
+    ) -> Option<Stamp> {
         let own = lane.order.clock.ok()?;
         self.drop_rounds_if_corrected(lane);
         if round <= self.first_round || round > self.round || !lane.turn.is_other_machine(from.node)
@@ -371,7 +372,7 @@ impl Witnesses {
         }
         let place =
             self.questions.len().checked_sub(usize::try_from(self.round - round).ok()? + 1)?;
-        if self.questions[place] != asked.latest {
+        if self.questions[place].at != asked.latest {
             return None;
         }
         if theirs.earliest > own.latest || theirs.latest < asked.earliest {
@@ -385,9 +386,9 @@ impl Witnesses {
         {
             return None;
         }
-        let stamp = asked.latest.max(theirs.latest);
+        let stamp = self.questions[place].max(Stamp { at: theirs.latest, lead });
         // Proofs move on while a reading travels, so it is enough if our clock is above those now.
-        if lane.order.is_below_floor(&lane.turn, stamp.max(own.latest)) {
+        if lane.order.is_below_floor(&lane.turn, stamp.at.max(own.latest)) {
             return None;
         }
         let needed = self
@@ -419,6 +420,10 @@ impl Witnesses {
             }
             if lane.turn.is_in_our_region(from.node) {
                 self.candidates.start_over();
+            }
+            // Its region hears fewer others than ours does, so another's may wait less.
+            if lead > Span::ZERO && lane.order.lead == Span::ZERO && from == self.favourite {
+                self.favourite = self.candidates.next(from, false, None);
             }
             self.has_hedged = false;
             self.waiting_since = (round < self.round).then_some(lane.turn.now);

@@ -227,7 +227,10 @@ impl Node {
     async fn ask_for_a_timestamp(&self) -> Result<(), String> {
         // Its witness may be in another region, and is asked before the stamp and again before the reply.
         let patience = (PATIENCE + self.lanes.farthest_region() * 2).min(FAR_PATIENCE_MAX);
-        match tokio::time::timeout(patience, self.lanes.ask(Request::Now)).await {
+        // One that hears too few regions serves, although `Now` may wait for seconds.
+        let is_delayed = self.clock.read().regions.lead() > Span::ZERO;
+        let request = if is_delayed { Request::LocalNow } else { Request::Now };
+        match tokio::time::timeout(patience, self.lanes.ask(request)).await {
             Ok(Reply::Failed(Failure::Refused(Refusal::Overloaded { .. }))) => Ok(()),
             Ok(Reply::Failed(Failure::Refused(Refusal::NoWitness))) | Err(_) => {
                 Err(Refusal::NoWitness.to_string())

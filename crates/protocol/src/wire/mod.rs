@@ -214,6 +214,8 @@ pub enum Message {
         round: u64,
         asker: Interval,
         reading: Option<Interval>,
+        /// How far above that another region may have confirmed a transfer.
+        lead: CompactSpan,
     },
     /// The sender serves as the leader of this group.
     Leading {

@@ -19,9 +19,10 @@ pub(super) struct Told {
 impl Told {
     pub fn new(node: usize, region: usize, reading: Reading) -> Self {
         let Reading { cover, regions, .. } = reading;
-        let Regions::Several { lag, is_in_doubt } = regions else {
+        let Regions::Several { lag, lead, is_in_doubt } = regions else {
             return Self { node, region, transfer: cover, answer: cover };
         };
+        let cover = Interval { latest: cover.latest + lead, ..cover };
         let transfer = Interval { earliest: cover.earliest - lag, ..cover };
         Self { node, region, transfer, answer: if is_in_doubt { transfer } else { cover } }
     }

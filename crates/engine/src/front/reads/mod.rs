@@ -164,6 +164,16 @@ impl Front {
         self.send_slices(lane, id, |_| true);
     }
 
+    /// For a batch that has no stamp yet.
+    #[cold]
+    pub(super) fn refuse_reads(&mut self, lane: &mut Lane, id: CallId, failure: Failure) {
+        let Some(batch) = self.reads.batches.get(id) else { return };
+        let waiting = (0..).zip(&batch.reads).filter(|it| it.1.missing > 0).map(|it| it.0);
+        for read in Vec::from_iter(waiting) {
+            self.fail_read(lane, (id, read), failure.clone());
+        }
+    }
+
     /// Only a first sending names its [round](super::rounds). A later one may be because that round's messages were lost.
     fn send_slices(&mut self, lane: &mut Lane, id: CallId, is_due: impl Fn(usize) -> bool) {
         let Some(batch) = self.reads.batches.get(id) else { return };
