@@ -3,15 +3,23 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Interval, Span, Timestamp};
 
-use crate::master::{RegionSet, Status};
+use crate::master::{RegionSet, Status, Steps, Strayed, Voters};
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Question {
     pub nonce: u64,
     /// A node says for how long it will go by the answer's cover. Without that, a report is wanted.
     pub used_for: Option<Span>,
-    /// A node's machine, and what its clock read as the question left.
-    pub asker: Option<(u32, Interval)>,
+    pub asker: Option<Asker>,
+}
+
+/// A node, as its question left.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Asker {
+    pub machine: u32,
+    /// Its last agreement, however old, carried on by its counter.
+    pub clock: Interval,
+    pub is_serving: bool,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -48,11 +56,13 @@ pub(crate) enum Far {
     Ordered {
         /// How far below the interval lies the time that all regions which may answer have passed.
         below: Span,
-        /// How far above it a stamp must be, in a region that has no lease.
+        /// How far above it a stamp must be, in a region that has no lease, or has strayed.
         above: Span,
         /// For how long those two hold.
         lasts: Span,
         is_in_doubt: bool,
+        /// Whether it hears no quorum of regions, and carries their clocks on.
+        is_carried: bool,
     },
 }
 
@@ -65,12 +75,14 @@ pub(crate) struct FarReport {
     pub granted: RegionSet,
     /// How far below its cover lies the time that all the listed have passed, if it knows one.
     pub lag: Option<Span>,
+    /// How far below and above its cover the hull of all regions' clocks reaches.
+    pub hull: Option<(Span, Span)>,
+    /// The regions in the hull on its disk, and how long ago the first was asked.
+    pub sampled: Option<(RegionSet, Span)>,
     pub offset: Span,
     /// The least and the greatest offset that another master of its region may have.
     pub offsets: (Span, Span),
-    /// The sum of the sizes of its source's steps, and whether another region may lack the last.
-    pub travel: Span,
-    pub awaits_step: bool,
+    pub steps: Steps,
     /// The largest step that it can have missed since no region awaited one. `None` while its source steps or is lost.
     pub unseen: Option<Span>,
 }
@@ -92,8 +104,7 @@ pub(crate) struct Report {
     pub restarted: Timestamp,
     /// How far its offset may be from that of another whose source has taken the same steps. `None` without a source.
     pub blindness: Option<Span>,
-    /// As in a [`FarReport`].
-    pub travel: Span,
+    pub steps: Steps,
     /// How far below and above its own offset those of other masters may be.
     pub spread: (Span, Span),
     /// Its interval if it is live, and otherwise the one that it proposes.
@@ -103,6 +114,8 @@ pub(crate) struct Report {
     pub wish: Option<Interval>,
     /// Those that it leaves out, with a bit for each.
     pub retired_regions: u64,
+    pub voters: Voters,
+    pub strayed: Strayed,
 }
 
 /// A clock that has run ever since it served.

@@ -26,6 +26,14 @@ pub enum Mistake {
     WaitsForNoRegion,
     /// A region answers without a quorum of regions.
     AnswersAlone,
+    /// A region counts a quorum of its newest set of regions alone.
+    CountsTheNewestRegions,
+    /// A region without a quorum takes the others' clocks to run as its counter does.
+    TrustsItsDrift,
+    /// A region that has set its clock takes that to be where the others expect it.
+    NeverStrays,
+    /// The same, if it has followed a witness that may lie.
+    TrustsOneWitness,
     /// A region without a lease stamps by its own clock.
     AnswersUngranted,
     /// A region waits for none that it does not hear itself.

@@ -14,6 +14,10 @@ pub fn state(cluster: &ClusterFile, answer: Option<&MasterStatus>) -> String {
         Some(it) if it.is_cut_off && serves(answer) => {
             "serves, but hears too few regions for its nodes to answer".into()
         }
+        Some(&MasterStatus { slowed_by: Some(by), .. }) if serves(answer) => {
+            let by = Span::from_millis(by.as_micros() / 1_000);
+            format!("serves, but hears too few regions, so its nodes answer {by} later")
+        }
         Some(it) if it.awaits_step && serves(answer) => {
             "serves, and cannot tell that a step of its source has reached every region".into()
         }

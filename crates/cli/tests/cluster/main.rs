@@ -69,6 +69,7 @@ mod put_back_files;
 mod raw;
 mod rebuilding;
 mod references;
+mod regions_alone;
 mod released;
 mod repairs;
 mod replacing;

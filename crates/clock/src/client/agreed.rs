@@ -6,6 +6,9 @@ use super::far::AgreedFar;
 use crate::master::UNSEEN_MAX;
 use crate::{Drift, Estimate};
 
+/// A region with a quorum stamps up to this far ahead, since a commit hides much of that wait. Otherwise requests begin later.
+const STAMPED_AHEAD_MAX: Span = Span::from_millis(90);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reading {
     /// It holds true time plus the offset.
@@ -47,10 +50,17 @@ impl Agreed {
             None => Regions::One,
             Some(far) if now >= far.until => Regions::CutOff,
             Some(far) => {
-                cover.latest = cover.latest.max(interval.latest + far.above);
+                let least_stamp = cover.latest.max(interval.latest + far.above);
+                if !far.is_carried && far.above <= STAMPED_AHEAD_MAX {
+                    cover.latest = least_stamp;
+                }
+                let lead = least_stamp - cover.latest;
                 let lag = (cover.earliest - (interval.earliest - far.below)).max(Span::ZERO);
-                let is_in_doubt = far.is_in_doubt || now >= self.stale_from;
-                Regions::Several { lag, lead: Span::ZERO, is_in_doubt }
+                Regions::Several {
+                    lag,
+                    lead,
+                    is_in_doubt: far.is_in_doubt || now >= self.stale_from,
+                }
             }
         };
         Ok(Reading { interval, cover, regions, offset: self.offset })
@@ -76,7 +86,8 @@ impl Agreed {
             reach.1.as_nanos(),
             stale_from.as_nanos(),
             expires.as_nanos(),
-            self.far.map_or(0, |it| 1 + i64::from(it.is_in_doubt)),
+            self.far
+                .map_or(0, |it| 1 | i64::from(it.is_in_doubt) << 1 | i64::from(it.is_carried) << 2),
             far.below.as_nanos(),
             far.above.as_nanos(),
             far.until.as_nanos(),
@@ -95,7 +106,8 @@ impl Agreed {
             stale_from: Monotonic::from_nanos(stale_from),
             expires: Monotonic::from_nanos(expires),
             far: (far[0] != 0).then(|| AgreedFar {
-                is_in_doubt: far[0] == 2,
+                is_in_doubt: far[0] & 2 != 0,
+                is_carried: far[0] & 4 != 0,
                 below: Span::from_nanos(far[1]),
                 above: Span::from_nanos(far[2]),
                 until: Monotonic::from_nanos(far[3]),

@@ -12,6 +12,7 @@ pub(super) struct FarSample {
     pub until: Monotonic,
     /// The lower end of its cover, unless it is in doubt.
     pub local: Option<Timestamp>,
+    pub is_carried: bool,
 }
 
 impl FarSample {
@@ -28,6 +29,8 @@ pub(super) struct AgreedFar {
     pub above: Span,
     pub until: Monotonic,
     pub is_in_doubt: bool,
+    /// Whether our region hears no quorum of regions.
+    pub is_carried: bool,
 }
 
 impl Client {
@@ -50,21 +53,24 @@ impl Client {
         heard.retain(|it| it.lasts_like(longest, now));
         let until = heard.iter().map(|it| it.until).min().unwrap_or(NEVER);
         let new = agreed_by(quorum, &Vec::from_iter(heard.iter().map(|it| it.bounds)));
-        let (bounds, until) =
-            new.map(|it| (it, until)).or_else(|| self.last_far(now)).unwrap_or((interval, NEVER));
+        let is_carried = heard.iter().filter(|it| !it.is_carried).count() < quorum;
+        let new = new.map(|it| (it, until, is_carried));
+        let (bounds, until, is_carried) =
+            new.or_else(|| self.last_far(now)).unwrap_or((interval, NEVER, false));
         Some(AgreedFar {
             below: interval.earliest - bounds.earliest,
             above: bounds.latest - interval.latest,
             until,
             is_in_doubt: local.is_none(),
+            is_carried,
         })
     }
 
     /// The bounds of the last agreement, which stay sound as they age.
-    fn last_far(&self, now: Monotonic) -> Option<(Interval, Monotonic)> {
+    fn last_far(&self, now: Monotonic) -> Option<(Interval, Monotonic, bool)> {
         let (last, far) = self.agreed.and_then(|it| Some((it.estimate.project(now), it.far?)))?;
         let bounds =
             Interval { earliest: last.earliest - far.below, latest: last.latest + far.above };
-        Some((bounds, far.until))
+        Some((bounds, far.until, far.is_carried))
     }
 }

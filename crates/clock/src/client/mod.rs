@@ -26,6 +26,7 @@ use rand::{Rng, SeedableRng};
 use crate::agreement::{Agreement, SOURCES_MAX, agree, agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow};
 use crate::master::UNSEEN_MAX;
+use crate::message::Asker;
 use crate::ntp::{Dropped, Key, Reject};
 use crate::planted::{Mistake, Planted};
 use crate::recent::{APART_MAX, Recent};
@@ -228,7 +229,11 @@ impl Client {
             self.sources.iter().position(is_due)?
         };
         let used_for = self.options.window() * 2 + FRESH;
-        let asker = self.options.machine.zip(self.read(now).ok().map(|it| it.interval));
+        let asker = self.options.machine.zip(self.agreed).map(|(machine, it)| Asker {
+            machine,
+            clock: it.estimate.project(now),
+            is_serving: it.read(now).is_ok(),
+        });
         Some((place, self.sources[place].request(self.rng.random(), used_for, asker, now)))
     }
 

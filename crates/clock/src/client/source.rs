@@ -8,7 +8,7 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use super::far::FarSample;
 use super::{NEVER, SAMPLE_LIFE, SourceOptions};
 use crate::estimate::gap;
-use crate::message::{Answer, Far, Question, Time};
+use crate::message::{Answer, Asker, Far, Question, Time};
 use crate::ntp::Reject;
 use crate::requests::{Requests, Trip};
 use crate::signed::{self, ANSWER, QUESTION};
@@ -47,7 +47,7 @@ impl Source {
         &mut self,
         random: u64,
         used_for: Span,
-        asker: Option<(u32, Interval)>,
+        asker: Option<Asker>,
         now: Monotonic,
     ) -> Vec<u8> {
         self.asked += 1;
@@ -117,11 +117,11 @@ impl Source {
     pub fn far(&self, now: Monotonic) -> Option<FarSample> {
         let [best, ..] = self.intervals(NEVER, now)?;
         let of = |sample: &Sample| {
-            let (below, above, lasts, is_in_doubt) = match sample.far {
-                Far::Alone => (Span::ZERO, Span::ZERO, SAMPLE_LIFE, false),
+            let (below, above, lasts, is_in_doubt, is_carried) = match sample.far {
+                Far::Alone => (Span::ZERO, Span::ZERO, SAMPLE_LIFE, false, false),
                 Far::CutOff => return None,
-                Far::Ordered { below, above, lasts, is_in_doubt } => {
-                    (below, above, lasts, is_in_doubt)
+                Far::Ordered { below, above, lasts, is_in_doubt, is_carried } => {
+                    (below, above, lasts, is_in_doubt, is_carried)
                 }
             };
             let said = sample.said[0].project(now);
@@ -130,6 +130,7 @@ impl Source {
                 bounds: Interval { earliest: said.earliest - below.max(Span::ZERO), latest },
                 until: sample.asked + lasts.min(SAMPLE_LIFE),
                 local: (!is_in_doubt).then(|| sample.said[2].project(now).earliest),
+                is_carried,
             })
         };
         let newest = of(self.samples.iter().max_by_key(|it| it.asked)?)?;

@@ -71,8 +71,12 @@ impl Master {
         let far = far.map(|it| FarReport { cover: said(left, it.cover), ..it });
         let answer = Answer { nonce, held: left - received, time, report, far };
         let answer = signed::encode(ANSWER, &answer, key);
-        if let Some((machine, reading)) = asker {
-            self.hear_node(machine, reading, Key::id_in(datagram), received);
+        match asker {
+            Some(it) if it.is_serving => {
+                self.hear_node(it.machine, it.clock, Key::id_in(datagram), received)
+            }
+            Some(it) => self.hear_waiting_node(it, Key::id_in(datagram), received),
+            None => {}
         }
         Ok(answer)
     }
@@ -130,6 +134,7 @@ impl Master {
             is_absorbing: self.is_absorbing,
             awaits_step: self.source.steps.is_awaited() && self.all_regions().len() > 1,
             is_cut_off: self.order.is_none() && self.all_regions().len() > 1,
+            slowed_by: self.carried_wait(),
             has_source: self.source.blindness(now).is_some(),
             ceiling: self.durable.0,
             masters: self.digest_of_our_region(),
@@ -157,12 +162,14 @@ impl Master {
             floor: self.floor(),
             restarted: self.durable.1,
             blindness: self.source.blindness(now),
-            travel: self.source.steps.travel,
+            steps: self.source.steps,
             spread: self.source.spread(),
             time: live.map(|it| self.interval(it, now)).or(proposed),
             witness,
             wish: self.wish.map(|it| it.project(now)),
             retired_regions: self.counts.retired_regions(),
+            voters: self.leases.voters_to_tell(),
+            strayed: self.strayed,
         }
     }
 }

@@ -4,13 +4,14 @@
 //! timestamp. A far sample proves that, whatever the sources do: a master's clock only slews, so the sample's lower end
 //! goes on by itself, and loses 0.9 ms a second. So a region that falls silent holds nobody up.
 //!
-//! A region answers only while it hears a quorum of regions, and waits for all that those [list](super::leases). If they
-//! have not granted it a lease, it stamps above their clocks instead.
+//! A region that hears a quorum of regions waits for all that those [list](super::leases). If they have not granted it a
+//! lease, it stamps above their clocks instead. Without a quorum it [carries all clocks on](super::carrying).
 
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use super::leases::{LATELY, LEASE, RegionSet};
-use super::{Master, SLEW_PPM, retired};
+use super::peers::Region;
+use super::{Master, SLEW_PPM, Voters, retired};
 use crate::agreement::{agreed_by, nth_highest};
 use crate::estimate::gap;
 use crate::message::{Far, FarReport};
@@ -24,9 +25,11 @@ const ROUND_TRIP_MAX: Span = Span::from_secs(3);
 /// No sample that counts is further behind.
 const LAG_MAX: Span = Span::from_secs(4);
 /// As long as a node goes by a cover.
-const COVER_USED: Span = Span::from_secs(2);
+pub(super) const COVER_USED: Span = Span::from_secs(2);
+/// A quorum is given up this long before it ends, so that the nodes have heard what follows.
+const NOTICE: Span = Span::from_millis(800);
 
-/// The last that a master of another region has said while it served.
+/// The last that another master has said while it served.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Heard {
     asked: Monotonic,
@@ -51,6 +54,16 @@ impl Heard {
             *last = Some(Self { asked: trip.sent, cover, report, granted });
         }
     }
+
+    /// The hull that it carries, if it has lately said so.
+    pub fn hull(&self, now: Monotonic) -> Option<Interval> {
+        let is_fresh = (self.cover.at..self.asked + LATELY).contains(&now);
+        let ((below, above), cover) =
+            (self.report.hull.filter(|_| is_fresh)?, self.cover.project(now));
+        Some(
+            Interval { earliest: cover.earliest - below, latest: cover.latest + above }.hull(cover),
+        )
+    }
 }
 
 /// What the masters of another region have said, at one moment.
@@ -70,14 +83,22 @@ impl FarRegion {
         self.heard.iter().map(|it| &it.report)
     }
 
-    /// With their covers aged to the present.
+    /// Aged to the present.
     pub fn fresh_reports(&self) -> impl Iterator<Item = FarReport> {
-        let fresh = self.heard.iter().filter(|it| self.now - it.asked < LATELY + self.trip(it));
-        fresh.map(|it| FarReport { cover: it.cover.project(self.now), ..it.report })
+        self.fresh().map(|it| {
+            let sampled = it.report.sampled.map(|(all, ago)| (all, ago + (self.now - it.asked)));
+            FarReport { cover: it.cover.project(self.now), sampled, ..it.report }
+        })
     }
 
-    fn trip(&self, heard: &Heard) -> Span {
-        (heard.cover.at - heard.asked).min(LATELY)
+    /// For the oldest of those.
+    pub fn first_asked(&self) -> Option<Monotonic> {
+        self.fresh().map(|it| it.asked).min()
+    }
+
+    fn fresh(&self) -> impl Iterator<Item = &Heard> {
+        let trip = |it: &Heard| (it.cover.at - it.asked).min(LATELY);
+        self.heard.iter().filter(move |it| self.now - it.asked < LATELY + trip(it))
     }
 
     /// Whether a quorum has lately said so.
@@ -111,8 +132,9 @@ struct Vote {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Order {
     /// From what has passed everywhere to the least stamp.
-    bounds: Estimate,
-    until: Monotonic,
+    pub bounds: Estimate,
+    pub until: Monotonic,
+    pub is_carried: bool,
 }
 
 impl Master {
@@ -134,12 +156,12 @@ impl Master {
             FarRegion { number, liars, quorum, to_absorb, heard, now }
         };
         let all = self.all_regions().iter().filter(|&it| it != self.region()).map(region);
-        all.filter(|it| self.leases.voters.contains(it.number) || it.cover().is_some()).collect()
+        all.filter(|it| self.leases.voters.current().contains(it.number) || it.cover().is_some())
+            .collect()
     }
 
     /// Renews the leases, and finds what the nodes are to wait for.
-    pub(super) fn order_regions(&mut self, far: &[FarRegion], now: Monotonic) {
-        self.leases.keep_only(self.all_regions());
+    pub(super) fn order_regions(&mut self, home: &Region, far: &[FarRegion], now: Monotonic) {
         let clock = self.live_line(now).and_then(|it| it.read(now));
         let counts = |it: &&Heard| {
             let is_near = |clock: Interval| {
@@ -158,6 +180,7 @@ impl Master {
                 self.leases.hear(region.number, sample, heard, now);
             }
         }
+        self.carry(home, far, now);
         let ours = Vote {
             region: self.region(),
             until: now + LEASE,
@@ -167,13 +190,24 @@ impl Master {
         let votes = far.iter().zip(&near).filter_map(|(region, near)| self.vote(region, near, now));
         let votes = Vec::from_iter(votes.chain([ours]));
         let heard = RegionSet::from_iter(votes.iter().map(|it| it.region));
-        self.order = clock.and_then(|clock| self.count_votes(votes, clock, now));
+        self.order = clock.and_then(|clock| match self.count_votes(votes, clock, now) {
+            Some(order) if now + NOTICE < order.until => Some(order),
+            ending => self.carried_order(clock, now).or(ending),
+        });
         self.leases.expire(clock.is_some() && self.is_quorum(heard), now);
         self.is_unsaved |= self.has_served() && self.leases.is_unsaved(now);
     }
 
     fn is_quorum(&self, regions: RegionSet) -> bool {
-        regions.is_quorum_of(self.leases.voters) || self.planted.is(Mistake::AnswersAlone)
+        self.leases.voters.are_a_quorum(regions) || self.planted.is(Mistake::AnswersAlone)
+    }
+
+    pub(super) fn has_quorum_of_regions(&self) -> bool {
+        self.order.is_some_and(|it| !it.is_carried)
+    }
+
+    pub(super) fn carried_wait(&self) -> Option<Span> {
+        self.order.filter(|it| it.is_carried).map(|it| it.bounds.interval.width())
     }
 
     fn vote(&self, region: &FarRegion, near: &[&Heard], now: Monotonic) -> Option<Vote> {
@@ -219,14 +253,16 @@ impl Master {
 
         // Half of the regions are no lease while another is heard, which may have taken itself for the only one.
         let granting = votes.iter().filter(|it| it.stamp_above.is_none()).map(|it| it.region);
-        if RegionSet::from_iter(granting).is_majority_of(voters) {
+        if voters.are_a_majority(granting.collect()) {
             votes.retain(|it| it.stamp_above.is_none());
         }
         let least_stamp = votes.iter().filter_map(|it| it.stamp_above).max();
-        let earliest = passed.min(clock.earliest);
+        let strayed = self.strayed.by;
+        let least_stamp = least_stamp.max((strayed > Span::ZERO).then(|| clock.latest + strayed));
+        let earliest = passed.min(clock.earliest - strayed);
         let interval = Interval { earliest, latest: least_stamp.unwrap_or(earliest) };
         let bounds = Estimate { at: now, interval, drift: Drift::UNDER_MASTERS };
-        let order = Order { bounds, until: waits_until.min(lasts(&votes)?) };
+        let order = Order { bounds, until: waits_until.min(lasts(&votes)?), is_carried: false };
         (clock.earliest - earliest <= LAG_MAX).then_some(order)
     }
 
@@ -236,7 +272,7 @@ impl Master {
             return Far::Alone;
         }
         let order = self.order.filter(|it| (it.bounds.at..it.until).contains(&now));
-        order.map_or(Far::CutOff, |Order { bounds, until }| {
+        order.map_or(Far::CutOff, |Order { bounds, until, is_carried }| {
             let bounds = bounds.project(now);
             let waits = !self.planted.is(Mistake::WaitsForNoRegion);
             let passed = if waits { bounds.earliest.min(cover.earliest) } else { cover.earliest };
@@ -244,12 +280,13 @@ impl Master {
                 below: interval.earliest - passed,
                 above: (bounds.latest - interval.latest).max(Span::ZERO),
                 lasts: (until - now).ppm(999_000),
-                is_in_doubt: self.is_in_doubt(),
+                is_in_doubt: self.is_in_doubt() || is_carried || self.strayed.by > Span::ZERO,
+                is_carried,
             }
         })
     }
 
-    /// For a master of another region.
+    /// For another master.
     pub(super) fn far_report(&self, now: Monotonic) -> Option<FarReport> {
         let cover = self.time(COVER_USED, now)?.cover;
         let (listed, steps) = (self.leases.listed(), self.source.steps);
@@ -259,10 +296,13 @@ impl Master {
             listed,
             granted: self.leases.granted(now),
             lag: passed.map(|it| cover.earliest - it.min(cover.earliest)),
+            hull: self
+                .carried_clocks(now)
+                .map(|it| (cover.earliest - it.earliest, it.latest - cover.latest)),
+            sampled: self.hull_on_disk.and_then(|it| it.sampled).map(|it| (it.0, now - it.1)),
             offset: self.source.offset,
             offsets: self.source.others,
-            travel: steps.travel,
-            awaits_step: steps.is_awaited(),
+            steps,
             unseen: self.source.unseen(now),
         })
     }
@@ -274,7 +314,8 @@ impl Master {
             self.links.iter().any(|it| it.peer.region == number && it.answers(self.ticked))
         };
         let heard = far.iter().map(|it| it.number).filter(answers);
-        self.leases.voters = self.leases.voters.and(heard.chain([self.region()]).collect());
+        let heard = heard.chain([self.region()]).collect();
+        self.leases.voters = Voters::only(self.leases.voters.current().and(heard));
     }
 
     /// Books what a quorum of the heard regions proves that we have strayed from them, no faster than the clock can

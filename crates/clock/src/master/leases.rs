@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Monotonic, Span, Timestamp};
 
-use super::QUIET;
+use super::{QUIET, Voters};
 use crate::Estimate;
 use crate::estimate::gap;
 
@@ -39,8 +39,6 @@ pub const REGIONS_MAX: u16 = u64::BITS as u16;
 pub(crate) struct RegionSet(u64);
 
 impl RegionSet {
-    pub const ALL: Self = Self(u64::MAX);
-
     pub fn contains(self, region: u16) -> bool {
         self.0 >> region & 1 == 1
     }
@@ -62,6 +60,10 @@ impl RegionSet {
         Self(self.0 | other.0)
     }
 
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     pub fn is_majority_of(self, all: Self) -> bool {
         2 * self.and(all).len() > all.len()
     }
@@ -79,17 +81,11 @@ impl FromIterator<u16> for RegionSet {
     }
 }
 
-/// What outlasts a reboot. A master that has saved nothing has left no region out.
+/// What outlasts a reboot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct SavedLeases {
-    voters: RegionSet,
+    voters: Voters,
     holders: RegionSet,
-}
-
-impl Default for SavedLeases {
-    fn default() -> Self {
-        Self { voters: RegionSet::ALL, holders: RegionSet::ALL }
-    }
 }
 
 /// The newest good sample of each listed region's cover.
@@ -105,34 +101,35 @@ struct Listing {
 
 #[derive(Debug)]
 pub(super) struct Leases {
-    /// The regions of which a quorum is needed, with our own. One that is added counts once it has been heard.
-    pub voters: RegionSet,
+    pub voters: Voters,
     listed: BTreeMap<u16, Listing>,
     pub samples: Samples,
-    /// The holders on the disk, and in the newest state that has been given out for it.
-    on_disk: RegionSet,
+    /// On the disk, and in the newest state that has been given out for it.
+    on_disk: SavedLeases,
     written: SavedLeases,
-    /// Those of any state that is on the disk or may yet get there.
+    /// The holders of any state that is on the disk or may yet get there.
     maybe_on_disk: RegionSet,
     has_quorum_since: Option<Monotonic>,
 }
 
 impl Leases {
-    /// The last process can have granted a lease until `answered`.
+    /// The last process can have granted a lease until `answered`. A master that has saved nothing has left no region out.
     pub fn new(
-        saved: SavedLeases,
+        saved: Option<SavedLeases>,
         samples: Samples,
         (ours, all): (u16, RegionSet),
         answered: Monotonic,
     ) -> Self {
-        let (voters, holders) = (saved.voters.and(all), saved.holders.and(all));
+        let saved = saved.unwrap_or(SavedLeases { voters: Voters::only(all), holders: all });
+        let (mut voters, holders) = (saved.voters, saved.holders.and(all));
+        voters.change_to(voters.current().and(all).or(RegionSet::from_iter([ours])));
         let listing = Listing { granted_from: answered, until: answered + LEASE_ENDED };
         let far = holders.iter().filter(|&it| it != ours);
         Self {
-            voters: voters.or(RegionSet::from_iter([ours])),
+            voters,
             listed: far.map(|it| (it, listing)).collect(),
             samples,
-            on_disk: holders,
+            on_disk: SavedLeases { holders, ..saved },
             written: saved,
             maybe_on_disk: holders,
             has_quorum_since: None,
@@ -141,7 +138,7 @@ impl Leases {
 
     /// A region that is retired has no node left that could answer.
     pub fn keep_only(&mut self, all: RegionSet) {
-        self.voters = self.voters.and(all);
+        self.voters.change_to(self.voters.current().and(all));
         self.listed.retain(|&region, _| all.contains(region));
         self.samples.retain(|&region, _| all.contains(region));
     }
@@ -152,7 +149,7 @@ impl Leases {
         if until <= now && !self.listed.contains_key(&region) {
             return;
         }
-        self.voters = self.voters.or(RegionSet::from_iter([region]));
+        self.voters.change_to(self.voters.current().or(RegionSet::from_iter([region])));
         let new = Listing { granted_from: now + LEASE_ENDED, until };
         let listing = self.listed.entry(region).or_insert(new);
         listing.until = listing.until.max(until);
@@ -197,7 +194,16 @@ impl Leases {
 
     pub fn granted(&self, now: Monotonic) -> RegionSet {
         let heard = self.listed.iter().filter(|it| now + LEASE_ENDED <= it.1.until);
-        RegionSet::from_iter(heard.map(|it| *it.0)).and(self.on_disk).and(self.written.holders)
+        RegionSet::from_iter(heard.map(|it| *it.0))
+            .and(self.on_disk.holders)
+            .and(self.written.holders)
+    }
+
+    /// The set that a restart would not forget, within the range that is in use.
+    pub fn voters_to_tell(&self) -> Voters {
+        let mut voters = self.voters;
+        voters.change_to(self.on_disk.voters.current());
+        voters
     }
 
     /// A time that the clocks of all these regions have passed, if each has been sampled.
@@ -229,8 +235,7 @@ impl Leases {
     }
 
     pub fn saved(&mut self, saved: SavedLeases) {
-        (self.on_disk, self.maybe_on_disk) =
-            (saved.holders, saved.holders.or(self.written.holders));
+        (self.on_disk, self.maybe_on_disk) = (saved, saved.holders.or(self.written.holders));
     }
 }
 

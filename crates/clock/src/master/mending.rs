@@ -80,9 +80,11 @@ impl Master {
         }
         let doubts = Doubts::default().after(offset, &leapt, NEAR);
         self.source = Source::after_a_fault(&self.source, offset, doubts, now);
+        self.source.steps = self.steps_after_peers(&leapt, offset);
         self.line = Some(Line::new(now, source.unwrap_or(time).middle()));
         self.links.iter_mut().for_each(|it| it.forget_leap());
         self.nodes_ahead.clear();
+        self.hull = None;
         self.is_unsaved = true;
         true
     }

@@ -5,7 +5,7 @@
 //! 3. Its answer holds both its clock and its source's time plus the offset (`answers`).
 //! 4. It answers only below a ceiling on its disk, which rises only while a quorum is near.
 //! 5. It sets its clock only after a silence, and only above its ceiling (`setting`).
-//! 6. It tells its nodes how far the clocks of other regions have come (`far`, `leases`, `doubt`).
+//! 6. It tells its nodes how far the clocks of other regions have come (`far`, `leases`, `voters`, `carrying`, `doubt`).
 //!
 //! The driver's duties:
 //! 1. Call [`Master::tick`] when that asks for it, and then send what [`Master::poll_transmit`] gives.
@@ -14,6 +14,7 @@
 
 mod absorbing;
 mod answers;
+mod carrying;
 mod doubt;
 mod far;
 mod faults;
@@ -28,6 +29,7 @@ mod setting;
 mod source;
 mod status;
 mod steering;
+mod voters;
 
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use rand::rngs::SmallRng;
@@ -41,6 +43,8 @@ use crate::planted::{Mistake, Planted};
 use crate::reminders::{self, Counts};
 use crate::{Estimate, Fault};
 pub use absorbing::ABSORB_PPM;
+pub(crate) use carrying::Strayed;
+pub(crate) use doubt::Steps;
 use faults::Faults;
 pub(crate) use leases::RegionSet;
 use leases::{Leases, REGIONS_MAX};
@@ -53,6 +57,7 @@ use setting::Proposal;
 use source::Source;
 pub use source::UNSEEN_MAX;
 pub use status::{Stage, Status, ask_status, decode_status, digest};
+pub(crate) use voters::Voters;
 
 /// How far the ceiling is raised above the clock.
 pub const AHEAD: Span = Span::from_secs(3);
@@ -127,6 +132,11 @@ pub struct Master {
     is_witness: bool,
     source: Source,
     leases: Leases,
+    /// The set that all voters count, and since when.
+    voters_alike: Option<(RegionSet, Monotonic)>,
+    hull: Option<carrying::Hull>,
+    hull_on_disk: Option<carrying::Hull>,
+    strayed: Strayed,
     order: Option<far::Order>,
     /// How far other regions' offsets are from ours. `None` in doubt.
     offsets_apart: Option<Span>,
@@ -158,6 +168,8 @@ pub struct Master {
     hurries_until: Monotonic,
     /// By machine: a node's last reading, if that was ahead of our clock.
     nodes_ahead: std::collections::BTreeMap<u32, Estimate>,
+    /// By machine: the clock of a node that waits for the time.
+    nodes_waiting: std::collections::BTreeMap<u32, Estimate>,
     /// When its source last began to step, and its offset until then.
     before_step: Option<(Monotonic, Span)>,
     faults: Faults,
@@ -178,7 +190,7 @@ impl Master {
     /// `saved` is `None` if its file is missing or damaged.
     pub fn new(mut options: MasterOptions, saved: Option<Saved>, now: Monotonic) -> Self {
         assert_eq!(options.validate(), Ok(()));
-        let Saved { ceiling, host, restarted, offset, steps, leases, running } =
+        let Saved { ceiling, host, restarted, offset, steps, leases, strayed, running } =
             saved.unwrap_or_default();
         let running = running.filter(|it| it.boot == options.boot);
         let running =
@@ -191,6 +203,7 @@ impl Master {
             (running.as_ref().map(|it| it.line), running.as_ref().is_some_and(|it| it.is_witness));
         let ran_past = line.and_then(|it| it.read(now)).map(|it| it.earliest - ceiling);
         let answered = now - ran_past.unwrap_or_default().max(Span::ZERO).ppm(999_000);
+        let hull = running.as_ref().and_then(|it| it.hull);
         let (source, samples) =
             running.map_or((source, Default::default()), |it| (it.source, it.samples));
         let regions = options.masters.iter().map(|it| it.region).collect();
@@ -203,6 +216,10 @@ impl Master {
             is_witness,
             source: if options.has_source { source } else { Source::default() },
             leases,
+            voters_alike: None,
+            hull,
+            hull_on_disk: hull,
+            strayed,
             order: None,
             offsets_apart: None,
             peers_reach: Default::default(),
@@ -224,6 +241,7 @@ impl Master {
             ticked: now,
             hurries_until: now + AHEAD,
             nodes_ahead: Default::default(),
+            nodes_waiting: Default::default(),
             before_step: None,
             faults: Faults::default(),
             counts: Counts::default(),
@@ -256,10 +274,10 @@ impl Master {
     }
 
     /// The operator's word that the masters which do not answer have kept no later time. Any quorum that
-    /// has it may then restart the time, and a region that hears no quorum of regions goes on without the silent ones.
+    /// has it may then restart the time, and a region that waits for silent regions goes on without them.
     pub fn release(&mut self) {
         self.is_released = self.live_line(self.ticked).is_none();
-        if self.is_released || self.order.is_none() {
+        if self.is_released || !self.has_quorum_of_regions() || self.strayed.by > Span::ZERO {
             self.do_without_silent_regions();
         }
     }
@@ -280,7 +298,9 @@ impl Master {
             self.quiet_from = now;
         }
 
-        let (regions, far) = (self.regions(now), self.far_regions(now));
+        let regions = self.regions(now);
+        self.follow_voters(&regions, now);
+        let far = self.far_regions(now);
         match self.live_line(now) {
             _ if self.is_retired(&regions[1..]) => self.retire(now),
             Some(line) => {
@@ -288,14 +308,14 @@ impl Master {
             }
             None => self.seek_time(&regions, system_time, now),
         }
-        self.order_regions(&far, now);
+        self.order_regions(&regions[0], &far, now);
         self.weigh_doubt(&regions[0], &far, now);
         if self.planted.is(Mistake::TrustsOffset) {
             self.source.set_offset(self.source.offset, Default::default());
         }
         let (region, me) = (self.region(), self.options.me);
         let is_serving = self.status(now).stage == Stage::Serving;
-        let far_poll = if is_serving && self.order.is_some() { FAR_POLL } else { TICK };
+        let far_poll = if is_serving && self.has_quorum_of_regions() { FAR_POLL } else { TICK };
         for (place, link) in self.links.iter_mut().enumerate() {
             let is_recent = link.asked.is_some_and(|it| (it..it + far_poll).contains(&now));
             link.is_due = place != me && (link.peer.region == region || !is_recent);
@@ -343,20 +363,23 @@ impl Master {
             restarted: self.restarted,
             offset: self.source.offset,
             steps: self.source.steps,
-            leases: self.leases.write(self.ticked),
+            leases: Some(self.leases.write(self.ticked)),
+            strayed: self.strayed,
             running: self.line.map(|line| Running {
                 boot: self.options.boot,
                 line,
                 is_witness: self.is_witness,
                 source: self.source.clone(),
                 samples: self.leases.samples.clone(),
+                hull: self.hull,
             }),
         })
     }
 
     pub fn saved(&mut self, saved: &Saved) {
         self.durable = (saved.ceiling, saved.restarted);
-        self.leases.saved(saved.leases);
+        saved.leases.inspect(|&it| self.leases.saved(it));
+        self.hull_on_disk = saved.running.as_ref().and_then(|it| it.hull);
     }
 
     /// At a start, with the records of the nodes' counts that the last process has left.

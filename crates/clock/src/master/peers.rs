@@ -237,7 +237,7 @@ impl Master {
         for said in [report.time, report.wish, report.witness.map(|it| it.time)] {
             said.map(carry).transpose()?;
         }
-        if let Some(far) = far.filter(|_| link.peer.region != region) {
+        if let Some(far) = far {
             Heard::take(&mut link.far, trip, far, region);
         }
         let is_slow = link.peer.region == region && trip.on_the_way() > ROUND_TRIP_MAX;

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Span, Timestamp};
 
+use super::carrying::{Hull, Strayed};
 use super::doubt::Steps;
 use super::leases::{Samples, SavedLeases};
 use super::line::Line;
@@ -21,7 +22,8 @@ pub struct Saved {
     pub(super) restarted: Timestamp,
     pub(super) offset: Span,
     pub(super) steps: Steps,
-    pub(super) leases: SavedLeases,
+    pub(super) leases: Option<SavedLeases>,
+    pub(super) strayed: Strayed,
     pub(super) running: Option<Running>,
 }
 
@@ -33,6 +35,7 @@ pub(super) struct Running {
     pub is_witness: bool,
     pub source: Source,
     pub samples: Samples,
+    pub hull: Option<Hull>,
 }
 
 impl Saved {

@@ -3,7 +3,7 @@
 use borsh::BorshDeserialize;
 use meridian_time::{Monotonic, Span, Timestamp};
 
-use super::doubt::{HELD_MAX, Steps};
+use super::doubt::{HELD_MAX, Steps, UNKNOWN_STEP};
 use super::line::Line;
 use super::saved::{Running, Saved};
 use super::source::Source;
@@ -58,7 +58,10 @@ impl From<SavedV1> for Saved {
         let ends = lags.ranges.into_iter().flatten().flat_map(|it| [it.0, it.1]);
         let most = ends.chain([lags.excused, lags.owed.sum]).map(Span::abs).max();
         let mut steps = Steps::default();
-        steps.awaited = most.filter(|&it| it > HELD_MAX).unwrap_or_default();
+        // The file does not say how far the other regions' sources had come.
+        if let Some(most) = most.filter(|&it| it > HELD_MAX) {
+            (steps.travel, steps.awaited) = (most, UNKNOWN_STEP);
+        }
         let running = running.map(|(boot, line, is_witness, it)| {
             let source = Source {
                 known: it.known,
@@ -75,9 +78,9 @@ impl From<SavedV1> for Saved {
                 unwatched: it.unwatched,
                 recent: it.recent,
             };
-            Running { boot, line, is_witness, source, samples: Default::default() }
+            Running { boot, line, is_witness, source, samples: Default::default(), hull: None }
         });
-        Self { ceiling, host, restarted, offset, steps, leases: Default::default(), running }
+        Self { ceiling, host, restarted, offset, steps, running, ..Self::default() }
     }
 }
 
@@ -87,7 +90,7 @@ fn a_file_of_the_last_release_keeps_its_ceiling_its_clock_and_its_doubt() {
     let saved = Saved::decode(include_bytes!("../../tests/fixtures/master-0.5.0.bin")).unwrap();
     assert_eq!(saved.ceiling, Timestamp::from_nanos(1_799_611_138_555_603_270));
     assert_eq!(saved.offset, Span::from_nanos(-8_000_486));
-    assert_eq!(saved.steps.awaited, Span::from_nanos(8_000_486));
+    assert_eq!((saved.steps.travel, saved.steps.awaited), (saved.offset.abs(), UNKNOWN_STEP));
     let running = saved.running.as_ref().unwrap();
     assert!(running.is_witness && running.source.offset == saved.offset);
     assert_eq!(Saved::decode(&saved.encode()), Some(saved));

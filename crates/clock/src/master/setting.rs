@@ -10,7 +10,7 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use super::line::Line;
 use super::peers::Region;
 use super::source::{Doubts, UNSEEN_MAX};
-use super::{Master, NEAR, QUIET, RegionSet, Stage, is_near};
+use super::{Master, NEAR, QUIET, RegionSet, Stage, Steps, Strayed, is_near};
 use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow, overlap};
 use crate::message::{Report, Witness};
@@ -31,6 +31,8 @@ pub(super) struct Proposal {
     doubts: Doubts,
     /// The time of the far region that it follows.
     far: Option<Estimate>,
+    steps: Steps,
+    strayed: Strayed,
     is_restart: bool,
     /// How many masters must be near it.
     needs: Option<usize>,
@@ -123,8 +125,10 @@ impl Master {
 
     fn set_clock(&mut self, proposal: Proposal, now: Monotonic) {
         let time = proposal.time.project(now).middle();
+        self.prepare_to_leap(proposal.time.project(now), proposal.strayed, now);
         self.line = Some(Line::new(now, time));
         self.source.take_over(proposal.offset, proposal.doubts);
+        self.source.steps = proposal.steps;
         if let Some(far) = proposal.far.filter(|_| self.has_served()) {
             // Our source may have just taken a step that theirs has yet to.
             self.source.recent.add(far.project(now), now);
@@ -150,7 +154,10 @@ impl Master {
         } else if let Some((time, keepers)) = ours.kept(false) {
             let offset = agreed_offset(keepers.iter().map(|it| it.status.offset), ours.liars);
             let is_usable = is_narrow(time) || self.explains(time, offset, now);
-            let proposal = self.follow(time, offset, now).after(keepers, NEAR);
+            let it = self.follow(time, offset, now);
+            let strayed = Strayed::like(keepers.iter().copied(), ours.liars);
+            let steps = self.steps_after_peers(keepers.iter().copied(), it.offset);
+            let proposal = Proposal { steps, strayed, ..it.after(keepers, NEAR) };
             return is_usable.then_some(proposal).ok_or(Stage::NoQuorum);
         } else if ours.reports.len() < ours.quorums.time {
             return Err(Stage::NoQuorum);
@@ -176,15 +183,19 @@ impl Master {
                 has_watched && hears_source && is_followed && is_near(it.time.interval, far.0)
             })
         {
+            let strayed =
+                self.strayed_after_witnesses(it.time.interval, ours, kept_afar.as_ref(), now);
+            let it = Proposal { strayed, ..it };
             // Otherwise a quorum of regions may be going on without us, at a time that we would be far from.
             let is_heard = |it: &&Region| it.reports.len() >= it.quorums.time;
             let heard = RegionSet::from_iter(regions.iter().filter(is_heard).map(|it| it.number));
             let may_go_on =
-                has_watched || self.is_released || heard.is_quorum_of(self.leases.voters);
+                has_watched || self.is_released || self.leases.voters.are_a_quorum(heard);
             let unheard = far.iter().find(|it| !may_go_on && !is_heard(it));
             return unheard.map_or(Ok(it), |it| Err(Stage::TooFewToRestart { region: it.number }));
         }
-        if let Some((time, keepers)) = kept_afar {
+        if let Some(kept @ (time, keepers)) = &kept_afar {
+            let time = *time;
             let offset = agreed_offset(keepers.iter().map(|it| it.status.offset), ours.liars);
             let far = Some(Estimate { at: now, interval: time, drift: Drift::UNDER_MASTERS });
             let mut it = self.follow(time, offset, now);
@@ -194,7 +205,9 @@ impl Master {
                 it.doubts.blindness =
                     (time.latest - ours.earliest).max(ours.latest - time.earliest);
             }
-            Ok(Proposal { far, ..it.after(keepers, UNSEEN_MAX) })
+            let strayed = Strayed::beside(it.time.interval.middle(), kept, ours.liars);
+            let steps = self.steps_after_far(ours, keepers, it.offset);
+            Ok(Proposal { far, steps, strayed, ..it.after(keepers.iter().copied(), UNSEEN_MAX) })
         } else if is_patient && !ours.is_all_heard || far.iter().any(|it| it.time().is_some()) {
             Err(Stage::NoQuorum)
         } else {
@@ -229,7 +242,17 @@ impl Master {
         };
         let time = Estimate { at: now, interval, drift: Drift::UNDER_MASTERS };
         let doubts = Doubts::within(error);
-        Proposal { time, offset, doubts, far: None, is_restart: false, needs: None }
+        let strayed = Strayed::default();
+        Proposal {
+            time,
+            offset,
+            doubts,
+            far: None,
+            steps: self.source.steps,
+            strayed,
+            is_restart: false,
+            needs: None,
+        }
     }
 
     /// Also whether the witness is what we would expect.
@@ -268,8 +291,9 @@ impl Master {
                 .reports
                 .iter()
                 .filter(|it| it.witness.is_some() && (it.status.offset - offset).abs() <= NEAR);
+            let steps = self.steps_after_peers(followed.clone(), offset);
             let proposal = self.follow(source.shifted(offset), offset, now).after(followed, NEAR);
-            return Some((proposal, is_expected));
+            return Some((Proposal { steps, ..proposal }, is_expected));
         }
         let lag = |it: Witness| if are_a_quorum { Span::ZERO } else { it.lag };
         let times = witnesses.iter().map(|&(it, _)| it.time.middle() + lag(it));

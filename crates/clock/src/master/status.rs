@@ -21,8 +21,10 @@ pub struct Status {
     pub is_absorbing: bool,
     /// Whether it has seen a step that another region's sources may be yet to take.
     pub awaits_step: bool,
-    /// Whether it lacks the quorum of regions that its nodes need for answering.
+    /// Whether it knows too little of the other regions' clocks for its nodes to answer.
     pub is_cut_off: bool,
+    /// If it hears no quorum of regions: how long its nodes' answers wait for those clocks.
+    pub slowed_by: Option<Span>,
     /// Whether it has lately heard its source.
     pub has_source: bool,
     pub ceiling: Timestamp,

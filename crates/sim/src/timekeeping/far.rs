@@ -8,28 +8,28 @@ use super::stories::{Ending, begin_with};
 use super::*;
 
 /// Three masters a region, 60 ms apart.
-fn begin(regions: usize, mistake: Option<Mistake>) -> Result<Run, Violation> {
+pub(super) fn begin(regions: usize, mistake: Option<Mistake>) -> Result<Run, Violation> {
     let mut run = begin_with(3, regions, true, mistake)?;
     run.marks.sources_part_unseen = true;
     Ok(run)
 }
 
-fn hosts(region: usize) -> std::ops::Range<usize> {
+pub(super) fn hosts(region: usize) -> std::ops::Range<usize> {
     3 * region..3 * region + 3
 }
 
-fn assert_misorders<T>(ending: Result<T, Violation>) {
+pub(super) fn assert_misorders<T>(ending: Result<T, Violation>) {
     assert!(ending.is_err_and(|it| it.check == Check::Clock));
 }
 
 #[track_caller]
-fn assert_under(wait: Span, most: i64) {
+pub(super) fn assert_under(wait: Span, most: i64) {
     assert!(wait < millis(most), "a transfer waits {wait}");
 }
 
 impl Run {
     /// Slowly enough to pass for the drift of its counters.
-    fn smear_unseen(&mut self, region: usize, by: Span) {
+    pub(super) fn smear_unseen(&mut self, region: usize, by: Span) {
         let (raw, ppm) = (self.masters.raw(), 100 * by.as_nanos().signum());
         let smear = Smear { from: self.now(), length: by.abs() * 10_000, ppm };
         for host in &mut self.masters.hosts[hosts(region)] {
@@ -38,7 +38,7 @@ impl Run {
         }
     }
 
-    fn cut_between(&mut self, one: usize, other: usize, length: Span) {
+    pub(super) fn cut_between(&mut self, one: usize, other: usize, length: Span) {
         for (a, b) in hosts(one).flat_map(|a| hosts(other).flat_map(move |b| [(a, b), (b, a)])) {
             self.masters.cuts.insert((a, b), self.now() + length);
         }
@@ -50,8 +50,14 @@ impl Run {
         hosts(region).map(|node| told(node).transfer.width()).max().unwrap()
     }
 
+    /// Whether it hears no quorum of regions, and goes on.
+    pub(super) fn is_slowed(&self, region: usize) -> bool {
+        let lacks_quorum = |it| self.masters.status(it).is_some_and(|it| it.slowed_by.is_some());
+        hosts(region).all(|it| lacks_quorum(it) && self.read(it).is_some())
+    }
+
     /// Returns the longest wait of a transfer in those regions, which serve all the while.
-    fn watch(&mut self, regions: &[usize], length: Span) -> Result<Span, Violation> {
+    pub(super) fn watch(&mut self, regions: &[usize], length: Span) -> Result<Span, Violation> {
         let (ends, mut longest) = (self.now() + length, Span::ZERO);
         while self.now() < ends {
             self.run_for(LOOK)?;
@@ -122,9 +128,15 @@ fn the_loss_of_a_region_stops_no_other_and_it_returns_at_once() -> Ending {
         run.cut_off(hosts(lost), secs(40));
         assert_under(run.watch(&Vec::from_iter(0..regions), secs(9))?, 47);
         assert_under(run.watch(others, secs(5))?, 50);
-        assert!(run.read(3 * lost).is_none() && run.masters.status(3 * lost).unwrap().is_cut_off);
+        assert!(run.wait_in(lost) > millis(80) && run.is_slowed(lost));
         assert_under(run.watch(others, secs(26))?, 38);
-        assert!(!run.is_in_doubt());
+        let is_sure = |it| matches!(it, Regions::Several { is_in_doubt: false, .. });
+        assert!(
+            others
+                .iter()
+                .flat_map(|&it| hosts(it))
+                .all(|it| is_sure(run.read(it).unwrap().regions))
+        );
         run.recover_within(millis(600))?;
         // It has no lease yet, but the others have kept theirs.
         assert_under(run.watch(others, secs(12))?, 38);
@@ -213,12 +225,18 @@ fn an_operator_lets_a_region_go_on_without_the_others() -> Ending {
         let (mut run, last) = (begin(regions, None)?, regions - 1);
         (0..3 * last).for_each(|it| run.masters.stop(it));
         run.run_for(secs(15))?;
-        assert!(run.read(3 * last).is_none());
+        assert!(run.is_slowed(last));
         run.settle();
         run.run_for(secs(1))?;
-        assert!(run.read(3 * last).is_none(), "that word is only about steps and offsets");
+        assert!(run.is_slowed(last), "that word is only about steps and offsets");
         run.masters.release();
         run.run_for(secs(1))?;
+        assert_under(run.watch(&[last], secs(5))?, 8);
+        for host in hosts(last) {
+            run.masters.hosts[host].files = Default::default();
+            run.reboot([host]);
+            run.run_for(secs(14))?;
+        }
         assert_under(run.watch(&[last], secs(5))?, 8);
         (0..3 * last).for_each(|it| run.masters.start(it));
         run.recover_within(secs(3))?;
@@ -270,17 +288,125 @@ fn one_source_that_flaps_leaves_no_doubt() -> Ending {
     Ok(())
 }
 
+#[test]
+fn steps_that_differ_between_regions_leave_the_doubt() -> Ending {
+    for steps in [&[(5, -5)][..], &[(5, 7)], &[(1_000, 1_020)], &[(5, -5), (200, 200)]] {
+        let mut run = begin_with(3, 2, true, None)?;
+        for &(first, second) in steps {
+            run.step_sources(hosts(0), millis(first));
+            run.step_sources(hosts(1), millis(second));
+            run.run_for(secs(10))?;
+        }
+        run.run_for(secs(120))?;
+        assert!((0..6).all(|it| run.masters.status(it).unwrap().awaits_step), "{steps:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn masters_that_set_their_clocks_await_the_step_that_their_peers_await() -> Ending {
+    for how in ["empty disk", "away during it", "jump of the counter"] {
+        let mut run = begin_with(3, 2, true, None)?;
+        if how == "away during it" {
+            [3, 4].into_iter().for_each(|it| run.masters.reboot(it));
+        }
+        run.step_sources(hosts(1), millis(-10));
+        for host in [3, 4] {
+            run.run_for(secs(14))?;
+            if how == "jump of the counter" {
+                run.masters.hosts[host].oscillator.jump(secs(1));
+                continue;
+            } else if how == "empty disk" {
+                run.masters.reboot(host);
+                run.masters.hosts[host].files = Default::default();
+                run.run_for(secs(12))?;
+            }
+            run.masters.start(host);
+        }
+        run.run_for(secs(150))?;
+        assert!(run.is_in_doubt(), "{how}");
+        run.step_sources(hosts(0), millis(-10));
+        run.run_for(secs(150))?;
+        // Masters that took the far region's time could have missed that step.
+        assert_eq!(run.is_in_doubt(), how == "away during it");
+    }
+    Ok(())
+}
+
 /// Region 0 takes itself for the first of two regions, and the others are two of three.
 #[test]
-#[should_panic(expected = "said had passed for a transfer")]
-fn known_bug_a_region_that_is_cut_off_as_a_third_is_added_goes_on_beside_the_others() {
-    let mut run = begin(3, None).unwrap();
-    run.masters.members.truncate(6);
-    hosts(0).for_each(|it| run.masters.reload(it));
-    run.masters.members = Vec::from_iter(0..9);
-    run.cut_off(hosts(0), secs(1_000));
-    run.smear_unseen(0, millis(20));
-    run.run_for(secs(200)).unwrap();
+fn a_region_that_is_cut_off_as_a_third_is_retired_keeps_order_with_the_others() -> Ending {
+    let play = |mistake| {
+        let mut run = begin(3, mistake)?;
+        run.masters.members.truncate(6);
+        hosts(0).for_each(|it| run.masters.reload(it));
+        run.masters.members = Vec::from_iter(0..9);
+        run.cut_off(hosts(0), secs(1_000));
+        run.smear_unseen(0, millis(20));
+        run.watch(&[0, 1, 2], secs(200))
+    };
+    assert_misorders(play(Some(Mistake::CountsTheNewestRegions)));
+    play(None).map(drop)
+}
+
+/// The same quorums, since region 0 is cut off before it has heard of region 2, or just after.
+#[test]
+fn a_region_that_is_cut_off_as_a_third_is_added_keeps_order_with_the_others() -> Ending {
+    let play = |mistake, heard_for| {
+        let mut run = begin(3, mistake)?;
+        run.retire_region(2);
+        (0..9).for_each(|it| run.masters.reload(it));
+        run.run_for(secs(30))?;
+        run.add_region(2);
+        hosts(1).for_each(|it| run.masters.reload(it));
+        if heard_for > 0 {
+            hosts(0).for_each(|it| run.masters.reload(it));
+            run.run_for(millis(heard_for))?;
+        }
+        run.cut_off(hosts(0), secs(1_000));
+        run.smear_unseen(0, millis(60));
+        run.run_for(secs(600))?;
+        assert!(run.read(0).is_some() && run.read(3).is_some());
+        Ok(())
+    };
+    assert_misorders(play(Some(Mistake::CountsTheNewestRegions), 0));
+    [0, 300, 1_000, 5_000, 11_000, 13_000].into_iter().try_for_each(|it| play(None, it))
+}
+
+/// Region 0 goes on alone as the first of two, once all have counted those two for long enough.
+#[test]
+fn a_change_of_regions_ends() -> Ending {
+    let mut run = begin(3, None)?;
+    run.retire_region(2);
+    (0..9).for_each(|it| run.masters.reload(it));
+    run.run_for(secs(13))?;
+    run.cut_off(hosts(1), secs(100));
+    run.run_for(secs(15))?;
+    assert_under(run.watch(&[0], secs(10))?, 8);
+    Ok(())
+}
+
+/// The step is smaller than the way to region 1, whose sources have not had it when its masters first start.
+#[test]
+fn a_region_that_is_added_before_a_step_has_reached_it_is_in_doubt() -> Ending {
+    for (by, added_after) in [(-20, 1), (-20, 60), (20, 1), (-1_000, 1)] {
+        let mut run = begin_with(3, 2, true, None)?;
+        run.retire_region(1);
+        (0..6).for_each(|it| run.masters.reload(it));
+        run.run_for(secs(15))?;
+        run.step_sources(hosts(0), millis(by));
+        run.run_for(secs(added_after))?;
+        run.add_region(1);
+        hosts(0).for_each(|it| run.masters.reload(it));
+        run.run_for(secs(40))?;
+        assert!(run.is_in_doubt());
+        run.step_sources(hosts(1), millis(by));
+        run.run_for(secs(40))?;
+        run.settle();
+        run.run_for(secs(400))?;
+        assert!(!run.is_in_doubt(), "a step of {by} ms");
+    }
+    Ok(())
 }
 
 /// Master 2 does not hear region 1, and so leaves it out. That has its lease from master 0 and the liar.
@@ -296,44 +422,4 @@ fn known_bug_a_liar_among_three_masters_hides_a_lease_from_one_that_is_cut_off()
     run.run_for(secs(100)).unwrap();
     run.masters.inject(1, Fault::Lie(Lie::Offset(millis(17))));
     run.run_for(secs(10)).unwrap();
-}
-
-/// The masters of all other regions die, or are cut off and get ahead. Also what the last region's masters then say.
-fn leave_the_last_region_alone(
-    regions: usize,
-    are_dead: bool,
-    mistake: Option<Mistake>,
-) -> Result<(Run, Vec<String>), Violation> {
-    let (mut run, last) = (begin(regions, mistake)?, regions - 1);
-    run.cut_off(hosts(last), secs(1_000));
-    for region in 0..last {
-        match are_dead {
-            true => hosts(region).for_each(|it| run.masters.stop(it)),
-            false => run.smear_unseen(region, millis(60)),
-        }
-    }
-    run.run_for(secs(600))?;
-    let said = run.statuses().split_off(3 * last);
-    Ok((run, said))
-}
-
-#[test]
-fn a_region_cannot_tell_dead_masters_from_those_that_go_on_and_get_ahead() -> Ending {
-    for regions in [2, 3] {
-        let [dead, ahead] = [true, false].map(|it| leave_the_last_region_alone(regions, it, None));
-        assert_eq!(dead?.1, ahead?.1);
-        assert_misorders(leave_the_last_region_alone(regions, false, Some(Mistake::AnswersAlone)));
-    }
-    Ok(())
-}
-
-/// The test above shows why. Its groups may well have their majorities.
-#[test]
-#[should_panic(expected = "it waits for an operator")]
-fn known_bug_a_region_stops_without_the_masters_of_most_others() {
-    let serves = |regions| {
-        let (run, _) = leave_the_last_region_alone(regions, true, None).unwrap();
-        run.read(3 * regions - 1).is_some()
-    };
-    assert!(serves(2) || serves(3), "it waits for an operator");
 }

@@ -6,6 +6,8 @@
 //! `masters` has their hosts, which the ledger's world uses too. `troubles` draws the faults, and `order` judges.
 
 #[cfg(test)]
+mod carrying;
+#[cfg(test)]
 mod converging;
 #[cfg(test)]
 mod far;
@@ -86,7 +88,7 @@ struct Run {
     /// Whether intervals must hold the world's time.
     is_true: bool,
     marks: Marks,
-    /// The longest time for which some node has refused, and when all last served.
+    /// The longest time for which some node has refused, and when all last served. Without a quorum of regions none counts.
     longest_refusal: Span,
     all_served_at: Timestamp,
 }
@@ -280,7 +282,12 @@ impl Run {
             Vec::from_iter(right.filter_map(|node| Some((node, self.read_clock(node)?))));
         let is_ordered = |it: &Reading| it.regions != Regions::CutOff;
         self.longest_refusal = self.longest_refusal.max(now - self.all_served_at);
-        if readings.iter().filter(|it| is_ordered(&it.1)).count()
+        let is_slowed =
+            |&host: &usize| self.masters.status(host).is_some_and(|it| it.slowed_by.is_some());
+        let has_quorum = |it: &Reading| {
+            it.regions.lead() == Span::ZERO || !self.masters.members.iter().any(is_slowed)
+        };
+        if readings.iter().filter(|it| is_ordered(&it.1) && has_quorum(&it.1)).count()
             == self.nodes.iter().filter(|it| !it.is_retired).count()
         {
             self.all_served_at = now;

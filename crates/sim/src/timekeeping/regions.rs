@@ -52,14 +52,14 @@ impl Run {
         self.now() + secs(13)
     }
 
-    fn retire_region(&mut self, region: usize) {
+    pub(super) fn retire_region(&mut self, region: usize) {
         let leaving = self.masters.of_region(region);
         self.masters.members.retain(|it| !leaving.contains(it));
         self.nodes.iter_mut().filter(|it| it.region == region).for_each(|it| it.is_retired = true);
     }
 
     /// Its masters and nodes are new.
-    fn add_region(&mut self, region: usize) {
+    pub(super) fn add_region(&mut self, region: usize) {
         let hosts = (0..self.masters.layout.masters).map(|it| self.masters.host(region, it));
         let hosts = Vec::from_iter(hosts);
         self.masters.members.extend(&hosts);

@@ -110,7 +110,7 @@ fn such_steps_keep_order_while_the_regions_do_not_hear_each_other() -> Ending {
                 assert!(run.read(0).is_some());
             }
         }
-        assert!(run.read(NODES_PER_REGION).is_none(), "region 1 is no quorum");
+        assert!(run.read(NODES_PER_REGION).unwrap().regions.lead() > millis(500));
         run.run_for(heals - run.now())?;
         run.recover_within(secs(1))?;
         run.run_for(secs(200))?;

@@ -52,8 +52,7 @@ fn seeds_whose_regions_part_unseen_misorder_no_transfer() {
 
 /// A region is added as the sources step by −77 ms. It takes the other's new offset before its own sources have stepped.
 #[test]
-#[should_panic(expected = "said had passed for an answer")]
-fn known_bug_a_region_that_is_added_during_a_step_answers_ahead() {
+fn a_region_that_is_added_during_a_step_does_not_answer_ahead() {
     assert_sound([VARIED_FROM + 20_096]);
 }
 

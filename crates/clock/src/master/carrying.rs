@@ -1,0 +1,168 @@
+//! Order for a region that hears no quorum of regions. The others may be dead, or go on without it.
+//!
+//! While a master hears all regions it keeps the *hull* of their covers, with its own. Clocks only slew, so the hull goes on
+//! holding them all, and widens by 0.9 ms a second at each end. Without a quorum, a request begins once our clock has passed
+//! the hull's upper end, and is answered once the lower end has passed its timestamp. The others need know nothing of that.
+//!
+//! A region that sets its clock may land outside a hull that another still carries. It has then *strayed*, and allows for
+//! that in its own stamps and waits, until all have sampled it again or their hulls are too wide to use.
+//! `models/carrying.pml` has these rules.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
+
+use super::far::{COVER_USED, FarRegion, Order};
+use super::leases::{LATELY, LEASE};
+use super::peers::Region;
+use super::{Master, NEAR, RegionSet, is_near};
+use crate::agreement::{SOURCES_MAX, agreed_by, nth_highest};
+use crate::client::POLL_MAX;
+use crate::message::{Asker, Report};
+use crate::planted::Mistake;
+use crate::{Drift, Estimate};
+
+/// A request waits for as long as the hull is wide, and must still commit within its 5 s.
+const WIDTH_MAX: Span = Span::from_secs(4);
+/// By then no hull from before is in use.
+const STRAYED_FOR: Span = Span::from_secs(2_400);
+const _: () = assert!(STRAYED_FOR.ppm(1_700).as_nanos() > WIDTH_MAX.as_nanos());
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Hull {
+    clocks: Estimate,
+    /// The regions in it, and when the first was asked. `None` if it is taken from our peers.
+    pub sampled: Option<(RegionSet, Monotonic)>,
+}
+
+/// How far a region's clock may lie outside the hulls that were sampled before `since`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Strayed {
+    pub(super) by: Span,
+    since: Timestamp,
+}
+
+impl Strayed {
+    /// At least as far as an honest one of these masters says.
+    pub(super) fn like<'a>(masters: impl IntoIterator<Item = &'a Report>, liars: usize) -> Self {
+        let said = Vec::from_iter(masters.into_iter().map(|it| it.strayed));
+        let nth = said.len().saturating_sub(liars).max(1);
+        Self {
+            by: nth_highest(nth, said.iter().map(|it| it.by)).unwrap_or_default(),
+            since: nth_highest(nth, said.iter().map(|it| it.since)).unwrap_or_default(),
+        }
+    }
+
+    /// Of one that sets its clock to `time`, up to `error` from that of a region which has strayed so.
+    pub(super) fn and_by(self, error: Span, time: Timestamp) -> Self {
+        if error > Span::ZERO { Self { by: self.by + error, since: time } } else { self }
+    }
+
+    /// Of one that sets its clock to `time`, when that region's is `theirs`.
+    pub(super) fn beside(
+        time: Timestamp,
+        (theirs, keepers): &(Interval, Vec<&Report>),
+        liars: usize,
+    ) -> Self {
+        Self::like(keepers.iter().copied(), liars).and_by(distance(time, *theirs), time)
+    }
+}
+
+impl Master {
+    /// Of one that sets its clock to `time` by our region's witnesses. If they may all lie, a `far` region bounds
+    /// that, or else the clocks of two machines whose nodes have run on.
+    pub(super) fn strayed_after_witnesses(
+        &self,
+        time: Interval,
+        ours: &Region,
+        far: Option<&(Interval, Vec<&Report>)>,
+        now: Monotonic,
+    ) -> Strayed {
+        let is_with_us = |it: &&Report| it.witness.is_some_and(|it| is_near(it.time, time));
+        let witnesses = Vec::from_iter(ours.reports.iter().filter(is_with_us));
+        let are_many = witnesses.len() > ours.liars || self.planted.is(Mistake::TrustsOneWitness);
+        match far {
+            // No clock has slewed for the last 10 s, for which a hull has widened by that much.
+            _ if are_many => {
+                Strayed::like(witnesses, ours.liars).and_by(time.width() * 2 - NEAR, time.middle())
+            }
+            Some(far) => Strayed::beside(time.middle(), far, ours.liars),
+            None => {
+                let nodes = self.nodes_waiting.values().filter(|it| is_fresh(it, now));
+                let theirs = agreed_by(2, &Vec::from_iter(nodes.map(|it| it.project(now))));
+                let error = theirs.map_or(Span::MAX, |it| distance(time.middle(), it));
+                self.strayed.and_by(error, time.middle())
+            }
+        }
+    }
+
+    pub(super) fn hear_waiting_node(&mut self, node: Asker, key: u32, at: Monotonic) {
+        self.nodes_waiting.retain(|_, it| is_fresh(it, at));
+        if self.nodes_waiting.len() < SOURCES_MAX && !self.is_revoked(key) {
+            let clock = Estimate { at, interval: node.clock, drift: Drift::UNDER_MASTERS };
+            self.nodes_waiting.insert(node.machine, clock);
+        }
+    }
+
+    /// Just before it sets its clock to `time`. Its hull stands only if its own counter bears that time out.
+    pub(super) fn prepare_to_leap(&mut self, time: Interval, strayed: Strayed, now: Monotonic) {
+        let has_run_on = self.report(now).witness.is_some_and(|it| is_near(it.time, time));
+        self.hull = self.hull.filter(|_| has_run_on);
+        if !self.planted.is(Mistake::NeverStrays) {
+            self.strayed = Strayed { since: strayed.since.min(time.middle()), ..strayed };
+        }
+    }
+
+    /// Renews the hull if all regions are heard, and sees whether they have renewed theirs.
+    pub(super) fn carry(&mut self, ours: &Region, far: &[FarRegion], now: Monotonic) {
+        let Some(own) = self.time(COVER_USED, now).map(|it| it.cover) else { return };
+        let all = self.leases.voters.most();
+        let hull =
+            all.iter().filter(|&it| it != ours.number).try_fold((own, now), |all, number| {
+                let region = far.iter().find(|it| it.number == number)?;
+                Some((all.0.hull(region.cover()?), all.1.min(region.first_asked()?)))
+            });
+        let estimate = |interval| Estimate { at: now, interval, drift: Drift::UNDER_MASTERS };
+        if let Some((clocks, asked)) = hull {
+            let last = self.hull.and_then(|it| Some((it.sampled?.0, it.clocks.at)));
+            self.is_unsaved |= last.is_none_or(|it| it.0 != all || now - it.1 > LATELY);
+            self.hull = Some(Hull { clocks: estimate(clocks), sampled: Some((all, asked)) });
+        } else if self.hull.is_none() {
+            let peers = self.links.iter().filter(|it| it.peer.region == ours.number);
+            let hulls = Vec::from_iter(peers.filter_map(|it| it.far?.hull(now)));
+            let clocks = agreed_by(ours.quorums.time, &hulls).map(estimate);
+            self.hull = clocks.map(|clocks| Hull { clocks, sampled: None });
+        }
+
+        let age = own.earliest - self.strayed.since;
+        let has_us =
+            |(regions, asked): (RegionSet, Span)| regions.contains(ours.number) && asked < age;
+        let has_sampled = |it: &FarRegion| it.says(|it| it.sampled.is_some_and(has_us));
+        if self.strayed.by > Span::ZERO && (age > STRAYED_FOR || far.iter().all(has_sampled)) {
+            (self.strayed, self.is_unsaved) = (Strayed::default(), true);
+        }
+    }
+
+    pub(super) fn carried_clocks(&self, now: Monotonic) -> Option<Interval> {
+        let mut clocks = self.hull.map(|it| it.clocks).filter(|it| it.at <= now)?;
+        if self.planted.is(Mistake::TrustsItsDrift) {
+            clocks.drift = Drift::NONE;
+        }
+        Some(clocks.project(now))
+    }
+
+    pub(super) fn carried_order(&self, clock: Interval, now: Monotonic) -> Option<Order> {
+        let interval = self.carried_clocks(now)?.hull(clock);
+        let bounds = Estimate { at: now, interval, drift: Drift::UNDER_MASTERS };
+        let order = Order { bounds, until: now + LEASE, is_carried: true };
+        (interval.width() <= WIDTH_MAX).then_some(order)
+    }
+}
+
+/// The most that `time` can be from a clock that is near that interval.
+fn distance(time: Timestamp, other: Interval) -> Span {
+    (time - other.earliest).max(other.latest - time) + NEAR
+}
+
+fn is_fresh(node: &Estimate, now: Monotonic) -> bool {
+    (node.at..node.at + POLL_MAX * 2).contains(&now)
+}
