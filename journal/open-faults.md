@@ -4,8 +4,8 @@ The bugs that have been shown, and are not mended, are [the known issues](../doc
 This page has the rest. Most of it comes from reading the code or from one run, and has not been tried again since its entry was written.
 
 ## Could misorder
-- The masters' seed 3000020096 has a reading 69 ms below another node's earlier answer. By its trace, a region is added during a step of −77 ms, takes the other's new offset before its own sources have stepped, and is not in doubt. Its transfers do wait. A master that takes a far offset should probably begin in doubt, which `models/doubt.pml` would have to show. It was the one failure in 300 fresh seeds of its kind, and 700 with parted sources had none.
 - With sources that part unseen, seed 4000009375 misordered a transfer by 2.6 ms, and 4000009024 did not recover. Both pass since leases were lengthened for distant regions, which may only have changed their timing. The first fits [the liar that hides a lease](waiting-for-far-clocks.md#what-remains).
+- A step that only one master of a region has seen, while the rest were rebooting, is forgotten if they then take another region's time. That is by reading.
 
 ## Could stop or slow something
 - Failover may rest on lucky timing. `a_few_starved_payers…` and `a_starved_client…` pass with little to spare.

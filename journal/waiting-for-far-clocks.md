@@ -45,24 +45,24 @@ It is three numbers on a master's disk, which `models/doubt.pml` has. An offset 
 The 2 to 3 ms are the covers' reach: the far participant's stamp lies that far above its clock, and the sample that far below.
 
 - **A group within one region,** or regions at unequal distances, wait for one way to the farthest. In the masters' simulator a transfer's wait is 37 ms from its stamp, where it was 4 to 7.
-- **A region without a quorum of regions** serves only the past after 10 s. Before, it also paid in the groups whose majorities it had. That hits the second of two regions, and one whose peers have lost only their masters.
-  It [cannot tell](../crates/sim/src/timekeeping/far.rs) dead masters from ones that go on and get ahead. `master --release` is the operator's word on that. It was `--settle` at first, which the runbook advises for mere doubt.
+- **A region without a quorum of regions** at first served only the past after 10 s. It now [goes on with a wait that grows](without-a-quorum-of-regions.md).
 
 ## Not taken
 
 - **Sampling the masters' clocks in place of their covers** would save about 2.5 ms. It needs an honest master shared with every later quorum, for longer than a liar counts as one.
 - **No lease for a distant region.** It would stamp ahead, and its stamps would make everyone wait as long.
 - **A second clock that knows only its own region** needs no field in the frames. One clock that runs ahead would then end the wait early.
-- **A strict majority of two regions** closes the first hole below, but any cut would stop both.
+- **A strict majority of two regions** keeps quorums together during a change, but any cut would slow both.
 
 ## What remains
 
 A region that is cut off still leads its groups and reads its own past, so its time can enter a log, as before. Only waits are bounded against a wild region.
 
-These two have `known_bug_…` tests, and need sources that are apart as well:
+One hole has a `known_bug_…` test, and needs sources that are apart as well. Among fewer than 3f+1 masters, the quorum that grants a lease and the one that a node goes by may share only a liar.
+Say A has masters 0, 1 and 2, and 1 lies. B has its lease from 0 and 1, while 2 hears only 1 and leaves B out. To 0 and B that looks like a run in which 2 is dead, and to 2 like one in which 0 and B are.
+So one of those two runs must pay: either one dead master costs the other region its lease, or A's wait grows for good beside a lost region. Where 2 still hears 0, as in the test, 0 could withhold its grant. That is not built.
 
-- One of two regions is cut off just as a third is added or retired, so the two sides count different quorums. The model's `CHANGE TIE` shows it.
-- Among fewer than 3f+1 masters, the quorum that grants a lease and the one that a node goes by may share only a liar.
+Two regions that counted different quorums during a change [are mended](bugs/quorums-of-changing-regions.md).
 
 ## Wrong guesses
 

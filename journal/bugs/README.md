@@ -191,6 +191,9 @@ For the rules as they stand, see Joining.
 - [machine-put-back-before-a-region](machine-put-back-before-a-region.md): a machine that was put back to before a second region did not wait for that.
 - [masters-that-all-went-back](masters-that-all-went-back.md): two sleepers believed masters that had all gone back.
 - [regions-parted-unseen](regions-parted-unseen.md): regions whose sources parted unseen misordered transfers.
+- [stop-without-far-masters](stop-without-far-masters.md) †: a region that heard no quorum of regions stopped after 10 s.
+- [quorums-of-changing-regions](quorums-of-changing-regions.md): two sides were each a quorum while a region was added or retired.
+- [doubt-ended-too-soon](doubt-ended-too-soon.md): five ways in which masters forgot a step that another region lacked.
 
 ## Clocks that did not serve
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.

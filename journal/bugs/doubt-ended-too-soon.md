@@ -1,0 +1,19 @@
+# Doubt ended while a region still lacked a step
+
+**Found by** the masters' seed 3000020096, which is the first row, and by a tester on real processes.
+
+**How it showed.** `Now` in one region was below an answer that another had just given, by up to the step. Transfers kept their order.
+
+| trigger | cause | fix |
+|---|---|---|
+| A region is added before a step has reached its sources. | It took the others' offset, and nobody awaited the step of it. | It awaits a step itself, if their sources have ever taken one. |
+| Two regions step by +5 and −5 ms. | Only the sums of the sizes were compared. | The sums with signs must agree too, within what each could have missed. |
+| Two masters of three get new disks, or reboot during the step. | They took their peers' offset, but not what those awaited. | They take both. |
+| Two of three are suspended in turn. | Mending the clock dropped the steps. | It takes its peers'. |
+| An upgrade from 0.5.0 while a step is awaited. | The file has no sums, so all regions seemed to have come equally far. | The step counts as one that no region can prove it has had. |
+
+Masters that did not serve also counted when others compared their steps, and no longer do.
+
+**The cost.** Leased reads and `Now` wait for all regions until `master --settle`, after a region is added to a cluster whose sources have ever stepped, after such an upgrade, and after steps that differ.
+
+**The tests.** `a_region_that_is_added_before_a_step…`, `a_region_that_is_added_during_a_step…`, `steps_that_differ_between_regions…`, `masters_that_set_their_clocks_await…` and `a_file_of_the_last_release…`. `models/doubt.pml` has the first two rows as `ADDED` and `UNLIKE`.
