@@ -14,6 +14,7 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use super::far::{COVER_USED, FarRegion, Order};
 use super::leases::{LATELY, LEASE};
 use super::peers::Region;
+use super::source::NEWS_MAX;
 use super::{Master, NEAR, RegionSet, is_near};
 use crate::agreement::{SOURCES_MAX, agreed_by, nth_highest};
 use crate::client::POLL_MAX;
@@ -39,6 +40,8 @@ pub(super) struct Hull {
 pub(crate) struct Strayed {
     pub(super) by: Span,
     since: Timestamp,
+    /// It counts until then in any case, since our sources may have had a step that is on its way to the others.
+    pub(super) until: Timestamp,
 }
 
 impl Strayed {
@@ -49,12 +52,13 @@ impl Strayed {
         Self {
             by: nth_highest(nth, said.iter().map(|it| it.by)).unwrap_or_default(),
             since: nth_highest(nth, said.iter().map(|it| it.since)).unwrap_or_default(),
+            until: nth_highest(nth, said.iter().map(|it| it.until)).unwrap_or_default(),
         }
     }
 
     /// Of one that sets its clock to `time`, up to `error` from that of a region which has strayed so.
     pub(super) fn and_by(self, error: Span, time: Timestamp) -> Self {
-        if error > Span::ZERO { Self { by: self.by + error, since: time } } else { self }
+        if error > Span::ZERO { Self { by: self.by + error, since: time, ..self } } else { self }
     }
 
     /// Of one that sets its clock to `time`, when that region's is `theirs`.
@@ -108,7 +112,8 @@ impl Master {
         let has_run_on = self.report(now).witness.is_some_and(|it| is_near(it.time, time));
         self.hull = self.hull.filter(|_| has_run_on);
         if !self.planted.is(Mistake::NeverStrays) {
-            self.strayed = Strayed { since: strayed.since.min(time.middle()), ..strayed };
+            let since = strayed.since.min(time.middle());
+            self.strayed = Strayed { since, until: strayed.until.min(since + NEWS_MAX), ..strayed };
         }
     }
 
@@ -137,7 +142,8 @@ impl Master {
         let has_us =
             |(regions, asked): (RegionSet, Span)| regions.contains(ours.number) && asked < age;
         let has_sampled = |it: &FarRegion| it.says(|it| it.sampled.is_some_and(has_us));
-        if self.strayed.by > Span::ZERO && (age > STRAYED_FOR || far.iter().all(has_sampled)) {
+        let is_over = own.earliest > self.strayed.until && far.iter().all(has_sampled);
+        if self.strayed.by > Span::ZERO && (age > STRAYED_FOR || is_over) {
             (self.strayed, self.is_unsaved) = (Strayed::default(), true);
         }
     }

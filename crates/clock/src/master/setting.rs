@@ -9,7 +9,7 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use super::line::Line;
 use super::peers::Region;
-use super::source::{Doubts, UNSEEN_MAX};
+use super::source::{Doubts, NEWS_MAX, UNSEEN_MAX};
 use super::{Master, NEAR, QUIET, RegionSet, Stage, Steps, Strayed, is_near};
 use crate::agreement::{agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow, overlap};
@@ -29,8 +29,6 @@ pub(super) struct Proposal {
     pub time: Estimate,
     offset: Span,
     doubts: Doubts,
-    /// The time of the far region that it follows.
-    far: Option<Estimate>,
     steps: Steps,
     strayed: Strayed,
     is_restart: bool,
@@ -57,12 +55,17 @@ impl Master {
             (self.line, self.proposal, self.is_unsaved) = (None, None, true);
         }
         self.return_to_a_taken_proposal(&regions[0], now);
-        if let Some(proposal) = self.proposal {
+        if let Some(mut proposal) = self.proposal {
             let time = proposal.time.project(now);
             let near = regions[0].count(|it| it.time.is_some_and(|it| is_near(it, time)));
             if near >= proposal.needs.unwrap_or(regions[0].quorums.time) {
                 // It may have agreed to that restart on a disk that it has lost since.
                 self.restarted = self.restarted.max(restarted.unwrap_or_default());
+                if regions[0].quorums.time == regions[0].quorums.strong {
+                    // No master can serve without an honest one of those that are near.
+                    let (below, above) = proposal.doubts.spread;
+                    proposal.doubts.spread = (below.min(UNSEEN_MAX), above.min(UNSEEN_MAX));
+                }
                 return self.set_clock(proposal, now);
             }
         }
@@ -129,10 +132,6 @@ impl Master {
         self.line = Some(Line::new(now, time));
         self.source.take_over(proposal.offset, proposal.doubts);
         self.source.steps = proposal.steps;
-        if let Some(far) = proposal.far.filter(|_| self.has_served()) {
-            // Our source may have just taken a step that theirs has yet to.
-            self.source.recent.add(far.project(now), now);
-        }
         self.raise_ceiling(time);
         self.is_witness = !proposal.is_restart;
         (self.proposal, self.wish, self.is_released) = (None, None, false);
@@ -197,7 +196,6 @@ impl Master {
         if let Some(kept @ (time, keepers)) = &kept_afar {
             let time = *time;
             let offset = agreed_offset(keepers.iter().map(|it| it.status.offset), ours.liars);
-            let far = Some(Estimate { at: now, interval: time, drift: Drift::UNDER_MASTERS });
             let mut it = self.follow(time, offset, now);
             if let Some(ours) = self.source.time(now).filter(|_| it.offset == offset) {
                 // Our source may differ from theirs by any step that the distance hides.
@@ -205,9 +203,12 @@ impl Master {
                 it.doubts.blindness =
                     (time.latest - ours.earliest).max(ours.latest - time.earliest);
             }
-            let strayed = Strayed::beside(it.time.interval.middle(), kept, ours.liars);
+            let mut strayed = Strayed::beside(it.time.interval.middle(), kept, ours.liars);
+            if self.has_served() {
+                strayed.until = time.latest + NEWS_MAX;
+            }
             let steps = self.steps_after_far(ours, keepers, it.offset);
-            Ok(Proposal { far, steps, strayed, ..it.after(keepers.iter().copied(), UNSEEN_MAX) })
+            Ok(Proposal { steps, strayed, ..it.after(keepers.iter().copied(), UNSEEN_MAX) })
         } else if is_patient && !ours.is_all_heard || far.iter().any(|it| it.time().is_some()) {
             Err(Stage::NoQuorum)
         } else {
@@ -247,7 +248,6 @@ impl Master {
             time,
             offset,
             doubts,
-            far: None,
             steps: self.source.steps,
             strayed,
             is_restart: false,

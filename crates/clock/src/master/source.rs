@@ -20,7 +20,8 @@ pub const UNSEEN_MAX: Span = Span::from_nanos(4 * ERROR_BOUND_MAX.as_nanos());
 /// A source that merely runs at a wrong rate seems to take steps up to this.
 const SLIP_MAX: Span = Span::from_millis(1);
 /// By then a step has reached the other sources if it is on time, and their masters have said so.
-const NEWS_MAX: Span = Span::from_nanos(APART_MAX.as_nanos() + FRESH_FROM_AFAR.as_nanos());
+pub(super) const NEWS_MAX: Span =
+    Span::from_nanos(APART_MAX.as_nanos() + FRESH_FROM_AFAR.as_nanos());
 /// How much a sample has widened by the next, half a second later.
 const POLL_DRIFT: Span = Span::from_micros(200);
 /// A master that has not heard its source for this long says so.

@@ -210,6 +210,55 @@ fn known_bug_a_region_that_reboots_during_a_step_allows_for_one_dead_master_of_t
     reboot_during_a_step_beside_a_dead_master(3).unwrap();
 }
 
+/// 240 ms apart. The far time is known only within that, with or without a step that the far offset explains.
+#[test]
+fn a_distant_region_that_reboots_serves_within_15_s() -> Ending {
+    for (masters, step) in [(3, 0), (4, 0), (4, 1)] {
+        for after in (0..500).step_by(100) {
+            let mut run = begin_with(masters, 2, true, None)?;
+            run.masters.layout.wan_delay = millis(120);
+            run.run_for(secs(20))?;
+            run.step_sources(0..masters, secs(step));
+            run.run_for(secs(5) + millis(after))?;
+            run.reboot(masters..2 * masters);
+            run.run_for(secs(15))?;
+            let width = run.widest_cover();
+            assert!(width < millis(100), "{width} with {masters} masters and a step of {step} s");
+        }
+    }
+    Ok(())
+}
+
+/// Region 1 hears its sources only as it sets its clocks, so it misses a step that reaches region 0 five seconds later.
+#[test]
+fn a_region_that_takes_a_far_time_allows_for_a_step_that_is_on_its_way() -> Ending {
+    for step in [-20, 20] {
+        let mut run = begin_with(3, 2, true, None)?;
+        run.run_for(secs(20))?;
+        run.reboot(3..6);
+        let heard = run.now() + secs(14);
+        run.masters.hosts[3..].iter_mut().for_each(|it| it.source.lost_until = heard);
+        run.run_for(secs(14) - millis(10))?;
+        run.step_sources(3..6, millis(step));
+        run.run_for(millis(4_990))?;
+        run.step_sources(0..3, millis(step));
+        run.run_for(secs(30))?;
+    }
+    Ok(())
+}
+
+/// It could not tell how far the first region has gone on meanwhile.
+#[test]
+#[should_panic(expected = "it waits for the region that is down")]
+fn known_bug_a_region_that_was_long_without_its_sources_needs_a_quorum_of_regions() {
+    let mut run = begin_with(3, 2, true, None).unwrap();
+    let returns = run.now() + secs(300);
+    run.masters.hosts[3..6].iter_mut().for_each(|it| it.source.lost_until = returns);
+    (0..3).for_each(|it| run.masters.stop(it));
+    run.run_for(secs(360)).unwrap();
+    assert!(run.read(NODES_PER_REGION).is_some(), "it waits for the region that is down");
+}
+
 /// For how long node 0 serves once it is cut off from so many masters. It has asked them within the last 125 ms.
 fn holdover(masters: usize, regions: usize, dead: usize, after: Span) -> Result<Span, Violation> {
     let mut run = begin_with(masters, regions, true, None)?;
@@ -234,6 +283,16 @@ fn a_node_serves_for_ten_seconds_after_the_last_poll_that_a_quorum_has_answered(
         }
     }
     Ok(())
+}
+
+/// Its masters' word on the other regions lasts 10.4 s from when they asked those, which is up to 0.7 s earlier.
+#[test]
+#[should_panic(expected = "it served for only")]
+fn known_bug_a_node_among_three_regions_serves_a_little_under_ten_seconds_without_masters() {
+    for after in (0..500).step_by(70) {
+        let served = holdover(3, 3, 3, millis(after)).unwrap();
+        assert!(served >= millis(9_875), "it served for only {served}");
+    }
 }
 
 /// They seem to step all the time.
