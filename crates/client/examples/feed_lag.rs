@@ -4,7 +4,7 @@
 
 use std::time::Instant;
 
-use meridian_client::{Client, Options};
+use meridian_client::{Client, Error, Options};
 use meridian_cluster::ClusterFile;
 use meridian_model::feed::{Kind, Partition, Query};
 use meridian_time::Span;
@@ -18,14 +18,23 @@ async fn consume(client: Client, partition: Partition, length: Span) -> Vec<Span
     let (began, start) = (Instant::now(), client.now().await.unwrap().latest);
     let query = Query { partition, until: Some(start + length), ..Query::after_time(start) };
     let (mut feed, mut last, mut lags) = (client.feed(query), query.after, vec![]);
-    while let Some(events) = feed.next().await.unwrap() {
+    loop {
+        let events = match feed.next().await {
+            Ok(Some(events)) => events,
+            Ok(None) => return lags,
+            // A shard has been down for the client's deadline. The next call goes on from the same place.
+            Err(error @ Error::Refused(_)) => {
+                eprintln!("part {}: {error}", partition.index());
+                continue;
+            }
+            Err(error) => panic!("{error}"),
+        };
         let now = start + began.elapsed().into();
         for event in events {
             assert!(std::mem::replace(&mut last, event.position) < event.position, "out of order");
             lags.extend((event.kind != Kind::Complete).then(|| now - last.timestamp));
         }
     }
-    lags
 }
 
 #[tokio::main]

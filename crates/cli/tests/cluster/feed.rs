@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use meridian_client::{Client, Error, Options};
 use meridian_fleet::{Goal, block_on};
 use meridian_model::feed::{Event, Kind, Query};
 use meridian_model::{Outcome, Verdict};
@@ -128,6 +129,32 @@ fn a_consumer_gets_every_outcome_once_and_in_order_while_each_node_is_killed_in_
     decided.sort_by_key(|it| it.0);
     assert!(decided.iter().any(|it| it.1.verdict != Verdict::Confirmed));
     assert!(decided.into_iter().eq(told));
+}
+
+#[test]
+fn a_feed_that_was_refused_for_longer_than_its_deadline_goes_on_with_no_gap_or_repeat() {
+    let mut cluster = Cluster::start();
+    cluster.open(2, 20);
+    let options = Options { deadline: Duration::from_secs(2), ..Options::default() };
+    let client = Client::new(cluster.fleet.cluster(), options).unwrap();
+    let (mut feed, mut ids) = (client.feed(Query::after_time(Timestamp::ZERO)), vec![]);
+    let mut read_until = |end: Timestamp| loop {
+        let events = block_on(feed.next())?.unwrap();
+        let decided = events.iter().filter(|it| matches!(it.kind, Kind::Decided { .. }));
+        ids.extend(decided.map(|it| it.position.identity.id));
+        if events.last().unwrap().position.timestamp >= end {
+            return Ok(());
+        }
+    };
+    read_until(cluster.pay(1, &[(1, -1), (2, 1)]).timestamp).unwrap();
+    cluster.pay(2, &[(1, -1), (2, 1)]);
+    let stopped = ["node1", "node2"];
+    stopped.iter().for_each(|it| cluster.fleet.kill(it).unwrap());
+    assert!(matches!(read_until(Timestamp::MAX), Err(Error::Refused(_))));
+    stopped.iter().for_each(|it| cluster.fleet.start(it).unwrap());
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    read_until(cluster.pay(3, &[(1, -1), (2, 1)]).timestamp + Span::NANOSECOND).unwrap();
+    assert_eq!(ids, [1, 2, 3]);
 }
 
 #[test]
