@@ -395,6 +395,9 @@ impl<D: Disk> Engine<D> {
             Message::Counted { epoch, ref groups } => {
                 lane.replication.count_in(&lane.turn, from, epoch, groups)
             }
+            Message::Prompt(ref groups) => {
+                lane.peers.links.hear_prompt(from, groups, lane.turn.now)
+            }
             Message::Ping => lane.peers.send(from, Message::Alive),
             Message::Alive | Message::Witnessed { reading: None, .. } => {}
             Message::Witnessed { round, asker, reading: Some(reading) } => {

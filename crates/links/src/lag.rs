@@ -7,11 +7,14 @@
 //! - The *lag* is in the round trip, with every relay and inbox on it. A frame echoes the time of
 //!   the last one that came the other way, as in TCP.
 //! - The *backlog* is in the sender's logs. A leader with time to spare may have a follower with none.
+//!   That is one group's, so the frame also names the sender's groups that commit promptly.
 //!
 //! Both are zero in a healthy cluster. A peer that has died tells of neither, so it is found out as
 //! quickly as ever.
 
-use meridian_model::{Endpoint, NodeId};
+use std::collections::BTreeMap;
+
+use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_protocol::wire::{Echo, Header};
 use meridian_protocol::{Turn, timing};
 use meridian_time::{Monotonic, Span};
@@ -35,6 +38,10 @@ const LASTING: Span = Span::from_secs(2);
 const EXCUSED_MAX: Span = Span::from_millis(1_500);
 /// Distance alone seldom makes a lag as long as this.
 const BACKOFF_FROM: Span = Span::from_secs(1);
+/// A group is prompt once its backlog has been no more than this for [`LASTING`].
+const PROMPT: Span = Span::from_nanos(timing::DELAY_BEARABLE.as_nanos() / 2);
+/// The most that a frame names.
+const PROMPT_GROUPS_MAX: usize = 256;
 
 /// What one peer's frames have told.
 #[derive(Default)]
@@ -45,6 +52,8 @@ pub struct RoundTrips {
     backlog: Span,
     /// The two together, averaged over time.
     lasting: Span,
+    /// The groups that its last backlog did not concern, and when it named them.
+    prompt: (Vec<GroupId>, Monotonic),
     /// When it last had more than a slight lag.
     pub slow_at: Option<Monotonic>,
 }
@@ -70,6 +79,22 @@ impl RoundTrips {
         Some(sample)
     }
 
+    pub fn hear_prompt(&mut self, groups: &[GroupId], now: Monotonic) {
+        groups.clone_into(&mut self.prompt.0);
+        self.prompt.1 = now;
+    }
+
+    /// The list comes at the end of each frame. It stays for as long as the backlog is remembered.
+    fn forget_stale_prompt(&mut self, now: Monotonic) {
+        let is_stale = match self.backlog > PROMPT {
+            true => now - self.prompt.1 > timing::SILENCE,
+            false => self.lasting < PROMPT,
+        };
+        if is_stale {
+            self.prompt.0.clear();
+        }
+    }
+
     pub fn lasting(&self, now: Monotonic) -> Span {
         let since = self.heard.map_or(LASTING, |(at, _)| now - at).min(LASTING);
         let change = self.faded(self.round_trip + self.backlog, now) - self.lasting;
@@ -91,15 +116,24 @@ pub struct Lags {
     /// The newest round trips of the last two nodes that showed one, and when.
     newest: [Option<(NodeId, Span, Monotonic)>; 2],
     own_backlog: Span,
+    /// When each group that has lately had a backlog will be [prompt](PROMPT), and the lane's others.
+    prompt_from: BTreeMap<GroupId, Monotonic>,
+    prompt: Vec<GroupId>,
     /// After this nobody's delay is unbearable, unless there is news.
     laggard_until: Monotonic,
 }
 
 impl Lags {
     pub fn new(healthy: Span) -> Self {
-        let (usual_round_trip, own_backlog) = (Span::ZERO, Span::ZERO);
-        let laggard_until = Monotonic::ZERO;
-        Self { healthy, usual_round_trip, newest: [None; 2], own_backlog, laggard_until }
+        Self {
+            healthy,
+            usual_round_trip: Span::ZERO,
+            newest: [None; 2],
+            own_backlog: Span::ZERO,
+            prompt_from: BTreeMap::new(),
+            prompt: vec![],
+            laggard_until: Monotonic::ZERO,
+        }
     }
 
     /// Returns the round trip that the frame shows, if any.
@@ -118,6 +152,7 @@ impl Lags {
             round_trips.slow_at = Some(now);
         }
         round_trips.backlog = Span::from_millis(header.backlog_ms.into()).min(timing::LAG_MAX);
+        round_trips.forget_stale_prompt(now);
         self.note(round_trips.round_trip + round_trips.backlog, now);
         sample
     }
@@ -135,10 +170,28 @@ impl Lags {
         self.usual_round_trip = towards(self.usual_round_trip, sample, SMOOTHING);
     }
 
-    /// `age` is that of the oldest entry which the lane has proposed and not yet committed.
-    pub fn set_own_backlog(&mut self, age: Span, now: Monotonic) {
-        self.own_backlog = self.excess(age).min(timing::LAG_MAX);
+    /// Each group that the lane leads comes with the age of its oldest entry that is not yet committed.
+    pub fn set_own_backlogs(&mut self, led: impl Iterator<Item = (GroupId, Span)>, now: Monotonic) {
+        self.own_backlog = Span::ZERO;
+        self.prompt.clear();
+        self.prompt_from.retain(|_, from| now < *from);
+        for (group, age) in led {
+            let backlog = self.excess(age).min(timing::LAG_MAX);
+            self.own_backlog = self.own_backlog.max(backlog);
+            if backlog > PROMPT {
+                self.prompt_from.insert(group, now + LASTING);
+            } else if !self.prompt_from.contains_key(&group) {
+                self.prompt.push(group);
+            }
+        }
+        self.prompt.truncate(PROMPT_GROUPS_MAX);
         self.note(self.own_backlog, now);
+    }
+
+    /// What its frames are to say beside the backlog, if anything.
+    #[inline]
+    pub fn prompt_groups(&self) -> Option<Vec<GroupId>> {
+        (self.own_backlog > PROMPT && !self.prompt.is_empty()).then(|| self.prompt.clone())
     }
 
     pub fn own_backlog(&self) -> Span {
@@ -187,14 +240,20 @@ impl Lags {
 impl Peers {
     /// Whether a leader's delay is unbearable by a fault of its own: not by ours, or by its distance.
     #[inline]
-    pub fn is_laggard(&self, turn: &Turn, leader: Endpoint, own_disk_wait: Span) -> bool {
+    pub fn is_laggard(
+        &self,
+        turn: &Turn,
+        (leader, group): (Endpoint, GroupId),
+        own_disk_wait: Span,
+    ) -> bool {
         if !self.links.lags.any_unbearable(turn.now) {
             return false;
         }
         let ours = self.delay_at(turn, turn.config.me).max(own_disk_wait);
         let distance = self.links.trips(leader, turn.now).and_then(|it| it.distance());
         let bearable = timing::DELAY_BEARABLE.max(distance.unwrap_or(Span::ZERO) * 2);
-        self.delay_at(turn, leader) - ours > bearable
+        let (lag, backlog, lasting) = self.delays_of(turn, leader, group);
+        (lag + backlog).max(lasting) - ours > bearable
     }
 
     /// Whether frames between us and `peer` queue up, at either end, or it owes us an answer to a ping.
@@ -208,11 +267,11 @@ impl Peers {
 
     /// What is left of a leader's delay without the part that no refusal would shorten. That is the trip to
     /// it and the trip of its commit to another region.
-    pub fn delay_beyond_distance(&self, turn: &Turn, leader: Endpoint) -> Span {
+    pub fn delay_beyond_distance(&self, turn: &Turn, leader: Endpoint, group: GroupId) -> Span {
         let to_leader = self.links.trips(leader, turn.now).and_then(|it| it.distance());
         let distance = to_leader.unwrap_or(Span::ZERO).max(self.health.nearest_region);
         let trip = self.links.lags.excess(distance).min(EXCUSED_MAX);
-        let (lag, backlog, lasting) = self.delays_at(turn, leader);
+        let (lag, backlog, lasting) = self.delays_of(turn, leader, group);
         (beyond(lag, trip) + beyond(backlog, trip)).max(lasting - trip * 2)
     }
 
@@ -220,6 +279,18 @@ impl Peers {
     pub fn delay_at(&self, turn: &Turn, leader: Endpoint) -> Span {
         let (lag, backlog, lasting) = self.delays_at(turn, leader);
         (lag + backlog).max(lasting)
+    }
+
+    /// As [`Self::delays_at`], without the backlog of the lane's other groups.
+    fn delays_of(&self, turn: &Turn, leader: Endpoint, group: GroupId) -> (Span, Span, Span) {
+        let is_prompt = match self.links.round_trips(leader) {
+            _ if leader == turn.config.me => {
+                self.links.lags.own_backlog > PROMPT && self.links.lags.prompt.contains(&group)
+            }
+            told => told.is_some_and(|it| it.prompt.0.contains(&group)),
+        };
+        let all = self.delays_at(turn, leader);
+        if is_prompt { (all.0, Span::ZERO, Span::ZERO) } else { all }
     }
 
     /// Its lag, its backlog, and what the two have lately been together.

@@ -12,7 +12,7 @@
 
 mod nonces;
 
-use meridian_model::{Endpoint, NodeId, prefetch_end};
+use meridian_model::{Endpoint, GroupId, NodeId, prefetch_end};
 use meridian_protocol::ports::{Effect, Ride};
 use meridian_protocol::sizes::FRAME_BYTES_FULL;
 use meridian_protocol::timing;
@@ -363,6 +363,12 @@ impl Links {
         self.links.entry(peer).and_modify(|link| link.round_trips = RoundTrips::default());
     }
 
+    pub fn hear_prompt(&mut self, from: Endpoint, groups: &[GroupId], now: Monotonic) {
+        if let Some(link) = self.links.get_mut(&from) {
+            link.round_trips.hear_prompt(groups, now);
+        }
+    }
+
     pub fn round_trips(&self, peer: Endpoint) -> Option<&RoundTrips> {
         self.links.get(&peer).map(|link| &link.round_trips)
     }
@@ -450,8 +456,10 @@ impl Links {
         });
         let (mut frames, mut bytes) = (0, 0);
         let backlog_ms = (self.lags.own_backlog().as_micros() / 1_000) as u16;
+        let prompt = self.lags.prompt_groups().map(Message::Prompt);
         for (to, mut frame, Sending { direct, hurries, ride }) in self.closed.drain(..) {
             self.sequence += 1;
+            prompt.iter().for_each(|it| wire::put(&mut frame, it));
             let link = self.links.get_mut(&to).expect("it has a frame");
             let gap = now - std::mem::replace(&mut link.sent_at, now);
             if link.streak < STREAM_FRAMES {

@@ -36,7 +36,7 @@ impl Rounds {
     ) -> Option<FrontRound> {
         // Where queues are longer than the trip, more messages would cost more time than they save.
         if lane.peers.is_backed_up(&lane.turn, leader)
-            || lane.peers.is_laggard(&lane.turn, leader, meridian_time::Span::ZERO)
+            || lane.peers.is_laggard(&lane.turn, (leader, group), meridian_time::Span::ZERO)
         {
             return None;
         }

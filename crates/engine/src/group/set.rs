@@ -377,9 +377,10 @@ impl<D: Disk> Groups<D> {
         // A handover disturbs the group's transfers for a moment, so they are spread out.
         let can_wait = lane.order.clock.is_ok() && lane.peers.health.sickness.is_none();
         let mut handovers = if can_wait { 1 + self.hosted.len() / 32 } else { usize::MAX };
-        let tenures = self.iter().filter_map(|group| group.leadership.as_ref());
-        let backlog = tenures.map(|leadership| leadership.backlog(lane.turn.now)).max();
-        lane.peers.links.lags.set_own_backlog(backlog.unwrap_or(Span::ZERO), lane.turn.now);
+        let now = lane.turn.now;
+        let led =
+            self.iter().filter_map(|it| Some((it.id(), it.leadership.as_ref()?.backlog(now))));
+        lane.peers.links.lags.set_own_backlogs(led, now);
         self.scrub_wallets(lane);
         let disk = self.disk.clone();
         self.each(|group| {

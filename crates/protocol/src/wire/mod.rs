@@ -283,6 +283,8 @@ pub enum Message {
         group: GroupId,
         node: NodeId,
     },
+    /// Ends a frame that tells of a [backlog](Header::backlog_ms). These groups of the sender's have no part in it.
+    Prompt(Vec<GroupId>),
 }
 
 /// For a group's leader, though any replica may answer a read at or below its safe time.
@@ -632,6 +634,7 @@ impl Message {
                 | Self::Digests { .. }
                 | Self::Ping
                 | Self::Alive
+                | Self::Prompt(_)
                 | Self::Census
                 | Self::Counted { .. }
                 | Self::MastersHeard { .. }

@@ -39,7 +39,9 @@ impl Message {
             | Self::LedBy { group, .. }
             | Self::Digests { group, .. }
             | Self::Replica { group, .. } => group < sharding.groups,
-            Self::Counted { ref groups, .. } => groups.iter().all(|&it| it < sharding.groups),
+            Self::Counted { ref groups, .. } | Self::Prompt(ref groups) => {
+                groups.iter().all(|&it| it < sharding.groups)
+            }
             Self::Alive
             | Self::Census
             | Self::MastersHeard { .. }

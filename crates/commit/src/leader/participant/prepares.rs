@@ -4,7 +4,7 @@
 //! owner's group tells it the result, and it asks if that takes long. A remote attempt that rides gets
 //! its vote only once the credits that it spends are committed.
 
-use meridian_model::{Endpoint, Invalid, Leg, Reason};
+use meridian_model::{Endpoint, GroupId, Invalid, Leg, Reason};
 use meridian_protocol::ports::Book;
 use meridian_protocol::terms::may_have_gone_back;
 use meridian_protocol::timing;
@@ -211,7 +211,11 @@ impl<B: Book> Leader<'_, B> {
     /// A Prepare cannot be taken back, and blocks its wallets' reads for several of its owner's round trips.
     /// So one slow owner would set the pace for all who read a popular wallet.
     #[inline]
-    pub(super) fn would_hold_up_reads(&self, owner: Endpoint, postings: &[Posting]) -> bool {
+    pub(super) fn would_hold_up_reads(
+        &self,
+        owner: (Endpoint, GroupId),
+        postings: &[Posting],
+    ) -> bool {
         self.lane.peers.is_laggard(self.lane.turn, owner, self.lane.disk_wait)
             && postings.iter().any(|it| self.leadership.reads.wait_for(it.slot))
     }
@@ -225,7 +229,9 @@ impl<B: Book> Leader<'_, B> {
     ) {
         let Prepare { identity, since, is_funded, depth, is_careful, .. } = *prepare;
         let (attempt, plan) = (head.attempt(prepare), prepare.plan.as_deref());
-        if self.has_too_much_unfinished(2) || self.would_hold_up_reads(from, postings) {
+        if self.has_too_much_unfinished(2)
+            || self.would_hold_up_reads((from, attempt.owner), postings)
+        {
             return self.vote(from, attempt, Vote::Busy);
         }
         let claim_request = claim_request(prepare, postings);

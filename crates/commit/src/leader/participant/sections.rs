@@ -163,7 +163,8 @@ impl<B: Book> Leader<'_, B> {
         let (owner, term) = (head.prepares.owner, head.prepares.term);
         let last = Serial { term, sequence: rows[rows.len() - 1].sequence };
         self.leadership.participant.remote_attempts.raise_newest(AttemptId { owner, serial: last });
-        let is_laggard = self.lane.peers.is_laggard(self.lane.turn, from, self.lane.disk_wait);
+        let is_laggard =
+            self.lane.peers.is_laggard(self.lane.turn, (from, owner), self.lane.disk_wait);
         let sections = &mut self.leadership.participant.sections;
         let (mut postings, mut odd) = (std::mem::take(&mut sections.postings), vec![]);
         let (mut states, mut claims) = sections.spares.pop().unwrap_or_default();
@@ -185,7 +186,7 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             if postings.len() < credits.len()
-                || is_laggard && self.would_hold_up_reads(from, &postings)
+                || is_laggard && self.would_hold_up_reads((from, owner), &postings)
                 || self.lane.turn.unpacks_at_random()
             {
                 odd.push(credits);

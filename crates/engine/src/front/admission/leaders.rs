@@ -110,10 +110,9 @@ fn draw(lane: &mut Lane, request: &Request, [is_full, is_light]: [bool; 2]) -> b
     let delay_of = |wallet: WalletId| {
         let group = lane.turn.config.topology.sharding.group_of(wallet);
         lane.peers.check_route(&lane.turn, group);
-        lane.peers
-            .routes
-            .leader(group)
-            .map_or(Span::ZERO, |leader| lane.peers.delay_beyond_distance(&lane.turn, leader))
+        lane.peers.routes.leader(group).map_or(Span::ZERO, |leader| {
+            lane.peers.delay_beyond_distance(&lane.turn, leader, group)
+        })
     };
     let worst = match request {
         Request::Transfer(transfer) => transfer.named_wallets().map(delay_of).max(),
