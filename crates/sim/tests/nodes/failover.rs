@@ -46,21 +46,26 @@ fn nobody_waits_over_a_quarter_of_a_second_for_a_node_that_is_killed_or_paused()
     }
 }
 
-/// About half of what these hosts can carry.
 #[test]
 #[should_panic(expected = "a transfer waited too long")]
 fn known_bug_a_kill_under_a_heavy_load_costs_over_a_quarter_of_a_second() {
+    fail_under_a_heavy_load(|node, length| Fault::Crash { node, loss: Loss::Unsynced, length });
+}
+
+#[test]
+#[should_panic(expected = "a transfer waited too long")]
+fn known_bug_a_pause_under_a_heavy_load_costs_over_a_quarter_of_a_second() {
+    fail_under_a_heavy_load(|node, length| Fault::Pause { node, length });
+}
+
+/// About half of what these hosts can carry.
+fn fail_under_a_heavy_load(fault: fn(NodeId, Span) -> Fault) {
     let hardware = Some(Hardware { cores: 6, ..Hardware::default() });
     let shape = Shape { lanes: 3, groups: 18, hardware, ..cluster(3) };
     // One run may keep the promise by chance.
     for node in 0..3 {
-        let length = SECOND * 60;
-        for fault in
-            [Fault::Pause { node, length }, Fault::Crash { node, loss: Loss::Unsynced, length }]
-        {
-            let report = under_load(shape, 400_000.0, 1.6, vec![(ms(1_000), fault)]);
-            assert!(report.longest_gap_ms <= 250.0, "a transfer waited too long: {report}");
-        }
+        let report = under_load(shape, 400_000.0, 1.6, vec![(ms(1_000), fault(node, SECOND * 60))]);
+        assert!(report.longest_gap_ms <= 250.0, "a transfer waited too long: {report}");
     }
 }
 
