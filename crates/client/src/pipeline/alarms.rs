@@ -15,8 +15,6 @@ const GRAIN_NANOS: i64 = Span::from_millis(1).as_nanos();
 pub enum Alarm {
     Deadline,
     Retry,
-    /// A retry of what was refused for overload.
-    Resume,
 }
 
 #[derive(Default)]
@@ -27,7 +25,7 @@ impl Alarms {
     pub fn set(&mut self, at: Monotonic, alarm: Alarm, key: Key) {
         let nanos = match alarm {
             Alarm::Deadline => at.as_nanos(),
-            Alarm::Retry | Alarm::Resume => at.as_nanos() + GRAIN_NANOS - 1,
+            Alarm::Retry => at.as_nanos() + GRAIN_NANOS - 1,
         };
         let at = Monotonic::from_nanos(nanos - nanos % GRAIN_NANOS);
         self.0.entry(at).or_default().push((alarm, key));

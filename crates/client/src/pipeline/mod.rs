@@ -8,10 +8,12 @@
 mod alarms;
 mod courtesy;
 mod dispatch;
+mod lines;
 mod link;
 mod outage;
 mod overload;
 mod pump;
+mod suspects;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -21,11 +23,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::{io, mem};
 
-use meridian_model::{Few, Outcome, ReadAt, Transfer, WalletId};
+use meridian_model::{Few, GroupId, Outcome, ReadAt, Transfer, WalletId};
 use meridian_time::Timestamp;
 use tokio::sync::Notify;
 
 use crate::Error;
+use crate::routes::Routes;
 pub use dispatch::{Dispatcher, Event, Wires};
 pub use pump::Feed;
 pub(crate) use pump::Pump;
@@ -35,6 +38,19 @@ pub use wires::events_max;
 pub enum Item {
     Transfer(Transfer),
     Read { wallets: Few<WalletId>, at: ReadAt },
+}
+
+impl Item {
+    /// Those of the wallets that it names. Some may come twice.
+    #[inline]
+    fn groups<'a>(&'a self, routes: &'a Routes) -> impl Iterator<Item = GroupId> + Clone {
+        let (legs, read) = match self {
+            Self::Transfer(transfer) => (&transfer.legs[..], &[][..]),
+            Self::Read { wallets, .. } => (&[][..], &wallets[..]),
+        };
+        let wallets = legs.iter().map(|it| it.wallet).chain(read.iter().copied());
+        wallets.map(|it| routes.to_write(it).group)
+    }
 }
 
 /// Of the same kind as its item.

@@ -1,7 +1,7 @@
 //! What a pipeline does while nodes refuse its items for want of room.
 //!
 //! A refusal costs a node about a third of what a transfer does. So each group has a window of first
-//! tries, about as many as its node took, and the excess stays here.
+//! tries, about as many as its node took, and the excess stays here. An item counts against the likeliest [suspect](super::suspects).
 //!
 //! There it waits, because a burst or a hiccup passes and a late answer is better than a refusal.
 //! A load above capacity does not pass, and would only make every item wait. The two differ in that
@@ -11,6 +11,8 @@
 
 use meridian_model::GroupId;
 use meridian_time::{Monotonic, Span};
+
+use super::suspects::Suspects;
 
 /// The trouble is over when no node has refused for this long, and nothing waits.
 const CALM: Span = Span::from_secs(1);
@@ -32,6 +34,7 @@ struct Run {
     /// Since the first refusal in that time which was called lasting.
     surge: Option<Answers>,
     is_lasting: bool,
+    suspects: Suspects,
 }
 
 #[derive(Default)]
@@ -95,6 +98,12 @@ impl Refusals {
         }
     }
 
+    /// The window of a new item that goes to the group `first`, and needs `groups`.
+    #[inline]
+    pub fn window_for(&self, first: GroupId, groups: impl Iterator<Item = GroupId>) -> GroupId {
+        self.run.as_ref().map_or(first, |run| run.suspects.worst(first, groups))
+    }
+
     /// Whether a new item may be sent. It then counts until its first try has ended.
     #[inline]
     pub fn admits(&mut self, group: GroupId) -> bool {
@@ -105,9 +114,18 @@ impl Refusals {
     }
 
     #[inline]
-    pub fn first_try_ended(&mut self, group: GroupId, was_refused: bool) {
-        let Window { out, size } = &mut self.windows[group as usize];
-        *size = match was_refused {
+    pub fn first_try_ended(
+        &mut self,
+        window: GroupId,
+        groups: impl Iterator<Item = GroupId> + Clone,
+        was_refused: bool,
+    ) {
+        if let Some(run) = &mut self.run {
+            run.suspects.count(groups.clone(), was_refused);
+        }
+        let is_to_blame = was_refused && self.window_for(window, groups) == window;
+        let Window { out, size } = &mut self.windows[window as usize];
+        *size = match is_to_blame {
             // Answers come in batches, so fewer may be out just now than the node has room for.
             true => (*size).min(*out * ANSWERS_PER_PLACE * 3 / 2).saturating_sub(ANSWERS_PER_PLACE),
             false => size.saturating_add(1),
@@ -129,8 +147,14 @@ impl Refusals {
 
     /// A node was too busy for an item. Returns whether such refusals have just become final.
     pub fn note(&mut self, now: Monotonic, backlog: usize, is_called_lasting: bool) -> bool {
-        let new = Run { last: now, height: 0, growing_since: now, surge: None, is_lasting: false };
-        let run = self.run.get_or_insert(new);
+        let run = self.run.get_or_insert_with(|| Run {
+            last: now,
+            height: 0,
+            growing_since: now,
+            surge: None,
+            is_lasting: false,
+            suspects: Suspects::new(self.windows.len()),
+        });
         let was_lasting = run.is_lasting;
         if is_called_lasting {
             run.surge.get_or_insert(Answers { since: now, count: 0 });

@@ -8,12 +8,13 @@
 mod doubt;
 mod retries;
 
-use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
 use meridian_api::{Malformed, pb};
-use meridian_model::{Failure, Invalid, LEGS_MAX, NodeId, Overload, READ_WALLETS_MAX, Reply};
+use meridian_model::{
+    Failure, GroupId, Invalid, LEGS_MAX, NodeId, Overload, READ_WALLETS_MAX, Reply,
+};
 use meridian_time::{Monotonic, Span};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -21,6 +22,7 @@ use rand::rngs::SmallRng;
 use self::doubt::Doubt;
 use super::alarms::Alarms;
 use super::courtesy::Courtesy;
+use super::lines::Lines;
 use super::link::{Link, State, Try};
 use super::outage::Outage;
 use super::overload::Refusals;
@@ -73,6 +75,8 @@ struct Pending<T> {
     tag: T,
     item: Item,
     destination: Destination,
+    /// The group against whose window its first try counts.
+    window: GroupId,
     deadline: Monotonic,
     doubt: Doubt,
     failures: u32,
@@ -101,8 +105,7 @@ pub struct Dispatcher<T> {
     table: Table<Pending<T>>,
     /// Only items that have failed are here. A first try is timed by its place in a link's queues.
     alarms: Alarms,
-    parked: VecDeque<Key>,
-    refused: VecDeque<Key>,
+    lines: Lines,
     budget: Budget,
     courtesy: Courtesy,
     refusals: Refusals,
@@ -134,8 +137,7 @@ impl<T> Dispatcher<T> {
             to_dial,
             table: Table::new(),
             alarms: Alarms::default(),
-            parked: VecDeque::new(),
-            refused: VecDeque::new(),
+            lines: Lines::default(),
             budget: Budget::new(Monotonic::ZERO),
             courtesy: Courtesy::new(),
             rng: SmallRng::seed_from_u64(seed),
@@ -180,7 +182,7 @@ impl<T> Dispatcher<T> {
         if let Some(late) = self.wake_at.map(|due| now - due).filter(|&late| late > STALL) {
             self.links.iter_mut().for_each(|link| link.excuse(late, now));
         }
-        self.refusals.begin_turn(now, self.table.len(), !self.refused.is_empty());
+        self.refusals.begin_turn(now, self.table.len(), self.lines.any_refused());
         events.into_iter().for_each(|(node, event)| self.handle(node, event, wires));
         for node in 0..self.links.len() as NodeId {
             self.watch(node, wires);
@@ -198,8 +200,7 @@ impl<T> Dispatcher<T> {
         let next_flush = flushes.min().unwrap_or(Monotonic::MAX);
         if self.table.is_empty() {
             self.alarms.clear();
-            self.parked.clear();
-            self.refused.clear();
+            self.lines.clear();
         }
         let next_alarm = self.alarms.next();
         self.wake_at = (!self.table.is_empty()).then(|| next_flush.min(next_alarm).min(now + TICK));
@@ -231,7 +232,8 @@ impl<T> Dispatcher<T> {
                 return self.completed.push(Completion { tag, item, result: Err(invalid.into()) });
             }
         };
-        let is_admitted = self.refusals.admits(destination.group);
+        let window = self.refusals.window_for(destination.group, item.groups(&self.routes));
+        let is_admitted = self.refusals.admits(window);
         if !is_admitted && self.refusals.are_final() {
             return self.completed.push(Completion {
                 tag,
@@ -243,6 +245,7 @@ impl<T> Dispatcher<T> {
             tag,
             item,
             destination,
+            window,
             deadline: self.now + self.deadline,
             doubt: Doubt::default(),
             failures: 0,
@@ -420,7 +423,7 @@ impl<T> Dispatcher<T> {
         let took = self.now + self.deadline - pending.deadline;
         if pending.failures == 0 {
             self.courtesy.first_try_took(took);
-            self.refusals.first_try_ended(pending.destination.group, false);
+            self.refusals.first_try_ended(pending.window, pending.item.groups(&self.routes), false);
         }
         self.links[usize::from(node)].progress_at = self.now;
         if key.is_first_try() {

@@ -9,6 +9,7 @@ use rand::Rng;
 use super::{Dispatcher, NO_ROOM, Pending};
 use crate::Cause;
 use crate::pipeline::alarms::Alarm;
+use crate::pipeline::lines::Line;
 use crate::pipeline::table::Key;
 use crate::pipeline::{Completion, Item};
 use crate::retry::{FREE_MOVES, NEARBY_TRIES, SILENCE, Tried, backoff};
@@ -61,7 +62,7 @@ impl<T> Dispatcher<T> {
             && !self.outage.is_on(now)
             && self.refusals.note(now, self.table.len(), is_lasting(&cause))
         {
-            mem::take(&mut self.refused).into_iter().for_each(|key| self.resume(key));
+            mem::take(&mut self.lines[Line::Excess]).into_iter().for_each(|key| self.resume(key));
         }
         if cause.blames_node() {
             self.link(node).shun(now);
@@ -125,7 +126,8 @@ impl<T> Dispatcher<T> {
         if pending.failures == 1 {
             // A node is also full during a failover, and its other groups must go on then.
             let is_too_much = is_lasting(&cause) && !self.outage.is_on(self.now);
-            self.refusals.first_try_ended(pending.destination.group, is_too_much);
+            let groups = pending.item.groups(&self.routes);
+            self.refusals.first_try_ended(pending.window, groups, is_too_much);
             if overloaded {
                 self.courtesy.first_try_refused();
             }
@@ -148,8 +150,7 @@ impl<T> Dispatcher<T> {
         if move_now && pending.failures <= FREE_MOVES {
             self.enqueue(key);
         } else {
-            let alarm = if overloaded { Alarm::Resume } else { Alarm::Retry };
-            self.alarms.set(self.now + wait, alarm, key);
+            self.alarms.set(self.now + wait, Alarm::Retry, key);
         }
     }
 
@@ -160,20 +161,24 @@ impl<T> Dispatcher<T> {
         (pending.failures, pending.last_cause) = (1, Some(Box::new(NO_ROOM)));
         self.alarms.set(pending.deadline, Alarm::Deadline, key);
         self.courtesy.first_try_refused();
-        self.refused.push_back(key);
+        self.lines[Line::Excess].push_back(key);
     }
 
     /// How fast what was refused must go for all of it to be in time. There is no hurry while it may
     /// yet prove to be the excess of a lasting overload.
     pub(super) fn backlog_due_per_s(&mut self) -> i64 {
-        let Some(oldest) = self.refused.front().and_then(|&key| self.table.get_mut(key)) else {
+        Line::REFUSED.into_iter().map(|it| self.due_per_s(it)).sum()
+    }
+
+    fn due_per_s(&mut self, line: Line) -> i64 {
+        let Some(oldest) = self.lines[line].front().and_then(|&key| self.table.get_mut(key)) else {
             return 0;
         };
         let (left, last) = (oldest.deadline - self.now, self.deadline.as_nanos() / LAST_SHARE);
         if self.deadline - left < self.refusals.growth_max {
             return 0;
         }
-        self.refused.len() as i64 * 1_000_000_000 / (left.as_nanos() - last).max(last).max(1)
+        self.lines[line].len() as i64 * 1_000_000_000 / (left.as_nanos() - last).max(last).max(1)
     }
 
     fn give_up(&mut self, key: Key) {
@@ -190,28 +195,31 @@ impl<T> Dispatcher<T> {
             for (alarm, key) in due {
                 match alarm {
                     Alarm::Deadline => self.give_up(key),
-                    Alarm::Retry => self.parked.push_back(key),
-                    Alarm::Resume => self.resume(key),
+                    Alarm::Retry => self.resume(key),
                 }
             }
         }
     }
 
-    /// An item that was refused for overload has backed off for long enough.
+    /// An item has backed off for long enough.
     fn resume(&mut self, key: Key) {
         let is_current = self.table.is_current(key);
-        match self.table.get_mut(key).filter(|_| is_current) {
-            None => {}
-            Some(pending) if pending.is_excess() && self.refusals.are_final() => self.give_up(key),
+        let Some(pending) = self.table.get_mut(key).filter(|_| is_current) else { return };
+        let line = Line::after(pending.last_cause.as_deref().expect("it has failed"));
+        if pending.is_excess() && self.refusals.are_final() {
+            self.give_up(key);
+        } else if pending.failures > 1 && Line::REFUSED.contains(&line) {
             // It has had its turn once, and does not go behind the newer ones.
-            Some(pending) if pending.failures > 1 => self.refused.push_front(key),
-            Some(_) => self.refused.push_back(key),
+            self.lines[line].push_front(key);
+        } else {
+            self.lines[line].push_back(key);
         }
     }
 
     pub(super) fn retry_parked(&mut self) {
-        while self.retry_one(false) {}
-        while self.retry_one(true) {}
+        while let Some(line) = self.lines.in_turn().find(|&it| self.retry_one(it)) {
+            self.lines.served(line);
+        }
     }
 
     /// If the budget allows. What was refused goes in order, behind all first tries. The rest go from
@@ -219,8 +227,8 @@ impl<T> Dispatcher<T> {
     ///
     /// One that expires on its way never returns its token, and at the old end of a long backlog
     /// they all would. So those go last.
-    fn retry_one(&mut self, of_refused: bool) -> bool {
-        let queue = if of_refused { &mut self.refused } else { &mut self.parked };
+    fn retry_one(&mut self, line: Line) -> bool {
+        let (queue, of_refused) = (&mut self.lines[line], Line::REFUSED.contains(&line));
         while queue.pop_front_if(|key| !self.table.is_current(*key)).is_some() {}
         while queue.pop_back_if(|key| !self.table.is_current(*key)).is_some() {}
         let has_room = !of_refused || self.courtesy.has_room() || self.outage.is_on(self.now);

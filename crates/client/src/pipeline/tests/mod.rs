@@ -47,6 +47,8 @@ struct Nodes {
     batches: usize,
     /// Of what [`Mood::Finishing`] refuses.
     cause: Overload,
+    /// A wallet whose leader is overloaded, and how many more transfers to it it has room for.
+    busy_payee: Option<(WalletId, usize)>,
 }
 
 impl Nodes {
@@ -67,6 +69,13 @@ impl Nodes {
         for (tag, request) in node.held.drain(..due) {
             let reply = match (&node.mood, request) {
                 (Mood::Failing(failure), _) => Reply::Failed(failure.clone()),
+                (_, Request::Transfer(transfer))
+                    if let Some((payee, room)) = &mut self.busy_payee
+                        && transfer.legs[1].wallet == *payee
+                        && std::mem::replace(room, room.saturating_sub(1)) == 0 =>
+                {
+                    Reply::Failed(self.cause.refusal().into())
+                }
                 (_, Request::Balances { wallets, .. }) => {
                     Reply::Balances { timestamp, balances: wallets.iter().map(|_| 0).collect() }
                 }
@@ -144,6 +153,7 @@ impl World {
                 hints: Default::default(),
                 batches: 0,
                 cause: Overload::SlowLeader,
+                busy_payee: None,
             },
             done: Vec::new(),
             on_the_way: VecDeque::new(),

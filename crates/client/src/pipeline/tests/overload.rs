@@ -214,3 +214,47 @@ fn the_excess_is_not_given_up_while_groups_change_leaders() {
     assert!(world.dispatcher.len() < 1_000);
     world.slowest_success();
 }
+
+/// A quarter of one payer's transfers go to a payee that takes `room` in a millisecond. The others must be quick after `from`.
+fn pay_a_busy_payee(world: &mut World, room: usize, millis: u32, from: Span) {
+    let (payer, busy) = (world.wallet_led_by(0), world.wallet_led_by(1));
+    let to = |wallet| {
+        let legs = [Leg { wallet: payer, change: -1 }, Leg { wallet, change: 1 }];
+        Item::Transfer(Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap())
+    };
+    let (other, from) = (to(world.wallet_led_by(2)), world.now + from);
+    let load = Vec::from_iter((0..80).map(|it| if it % 4 == 0 { to(busy) } else { other.clone() }));
+    world.on_the_way.resize_with(10, Vec::new);
+    for _ in 0..millis {
+        let left = &mut world.wires.busy_payee.get_or_insert((busy, 0)).1;
+        *left = (*left + room).min(50 * room);
+        world.run(1, || load.clone());
+    }
+    let others = world.done.iter().filter(|(_, done)| done.item == other && done.tag > from);
+    let late = others.filter(|(took, done)| done.result.is_err() || *took > MILLISECOND * 20);
+    assert_eq!(late.count(), 0);
+}
+
+#[test]
+fn an_overloaded_payee_holds_back_no_other_transfers_of_its_payers() {
+    for room in [2, 10, 16] {
+        let mut world = World::new();
+        world.wires.cause = Overload::Lasting;
+        pay_a_busy_payee(&mut world, room, 6_000, Span::from_millis(500));
+        let paid = world.done.iter().filter(|it| it.1.result.is_ok()).count();
+        assert!(paid > 5_900 * 60 + 5_400 * room, "{paid} were paid");
+    }
+}
+
+#[test]
+fn retries_for_a_stopped_group_leave_some_budget_for_others() {
+    let mut world = World::new();
+    pay_a_busy_payee(&mut world, 0, 4_000, Span::from_millis(100));
+    world.set_all(Mood::Failing(Overload::Full.refusal().into()));
+    let unlucky = world.transfer_to(2);
+    world.run(1, || vec![unlucky.clone(); 100]);
+    world.set_all(Mood::Healthy);
+    pay_a_busy_payee(&mut world, 0, 500, Span::ZERO);
+    let served = world.done.iter().filter(|(_, done)| done.item == unlucky && done.result.is_ok());
+    assert_eq!(served.count(), 100);
+}
