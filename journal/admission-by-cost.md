@@ -46,5 +46,4 @@ At 10,000 a second it missed nothing beside plain transfers of 2 to 1,000 legs, 
 
 ## What is still poor
 - The light token's median is about 100 ms beside a flood, where it is 7 ms alone. The flood keeps 4,096 of weight under way in each lane, and leaders take work in the order of its arrival.
-- Reads that are blocked by a stopped group's Prepare stay in their leader's window for up to 5 s. They keep out no write, but enough of them can keep out that group's other reads.
-- The Rust client keeps its windows by the payer's group. If a payee's leader is overloaded for long, it also holds back that payer's group's other transfers.
+- Blocked reads kept out their group's other reads, and an overloaded payee held back its payers' other transfers. Both are [since mended](beside-a-stopped-group.md).

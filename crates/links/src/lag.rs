@@ -275,6 +275,11 @@ impl Peers {
         (beyond(lag, trip) + beyond(backlog, trip)).max(lasting - trip * 2)
     }
 
+    /// A transfer that has been undecided for longer waits for a group that is stopped or far behind.
+    pub fn stuck_after(&self, turn: &Turn) -> Span {
+        (turn.profile.silence + self.links.lags.usual()) * 2
+    }
+
     /// How much longer than usual a leader takes to answer what it must first commit.
     pub fn delay_at(&self, turn: &Turn, leader: Endpoint) -> Span {
         let (lag, backlog, lasting) = self.delays_at(turn, leader);

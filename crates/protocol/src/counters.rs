@@ -261,6 +261,8 @@ counters! {
     reads_shared
     /// Reads that waited at a leader, as for an open Prepare.
     reads_blocked
+    /// Requests that left their leader's window, since they wait for another group.
+    set_aside
     /// Times that a blocked wallet of a slice was tried again.
     reads_retried
     /// Wallets that left their slice at a leader, and were read singly.

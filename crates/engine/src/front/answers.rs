@@ -2,7 +2,8 @@
 
 use meridian_model::limits::Limit;
 use meridian_model::{
-    Endpoint, Failure, GroupId, Invalid, Refusal, Reply, Request, SettledBalance, WalletState,
+    Endpoint, Failure, GroupId, Invalid, Overload, Refusal, Reply, Request, SettledBalance,
+    WalletState,
 };
 use meridian_protocol::timing;
 use meridian_protocol::wire::{Answer, CallId};
@@ -68,6 +69,7 @@ impl Front {
                 }
                 return self.calls.watch(id);
             }
+            Answer::Stuck => return self.set_call_aside(lane, id, group),
             Answer::Blocked(stamp) => {
                 lane.turn.counters.reads_moved_back += 1;
                 call.has_moved_back = true;
@@ -161,6 +163,21 @@ impl Front {
             self.send_off(lane, id, reply, frontier);
         } else {
             to_gate(lane, call, after, Some(reply));
+        }
+    }
+
+    /// If there is no room for it, it ends now as it would have at its deadline.
+    #[cold]
+    fn set_call_aside(&mut self, lane: &mut Lane, id: CallId, group: GroupId) {
+        let kept = self.started();
+        let Some(call) = self.calls.get(id) else { return };
+        let Some(seat) = &mut call.window else { return };
+        if self.admission.set_aside(lane.turn.now, (seat, call.token), group, kept) {
+            lane.turn.counters.set_aside += 1;
+        } else if !call.request.writes() {
+            self.fail(lane, id, Overload::SlowLeader.refusal().into());
+        } else if lane.turn.now - call.arrived > lane.peers.stuck_after(&lane.turn) {
+            self.fail(lane, id, Failure::Unknown);
         }
     }
 

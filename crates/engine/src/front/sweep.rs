@@ -6,6 +6,7 @@ use meridian_protocol::wire::CallId;
 use meridian_time::{Monotonic, Timestamp};
 
 use super::admission::Admission;
+use super::admission::leaders::has_stopped;
 use super::asking::{end_back_off_if_rerouted, resend_if_due};
 use super::calls::{Call, Stage};
 use super::leaving::{refuse, reply};
@@ -46,7 +47,7 @@ impl Front {
         let mut resent = rows_resent / ROWS_PER_CALL;
         for call in self.calls.due_by(time, lane.turn.now + lane.turn.profile.between_looks) {
             end_back_off_if_rerouted(lane, call);
-            blame_leaderless(lane, &mut self.admission, call);
+            blame_stopped(lane, &mut self.admission, call);
             if let Some(failure) = overdue(lane, Life::of(call)) {
                 failed.push((call.id, failure));
             } else if let Some(oldest) = stale::move_back(lane, call) {
@@ -100,12 +101,12 @@ impl Front {
     }
 }
 
-/// A call that waits for a group with no leader moves to that group's window.
-fn blame_leaderless(lane: &Lane, admission: &mut Admission<Arrival>, call: &mut Call) {
+/// A call that waits for a stopped group moves to that group's window.
+fn blame_stopped(lane: &Lane, admission: &mut Admission<Arrival>, call: &mut Call) {
     if let (Stage::Asking(asking), Some(seat)) = (&call.stage, &mut call.window)
         && let [part] = &asking.parts[..]
         && !part.nearby
-        && lane.peers.routes.leader(part.group).is_none()
+        && has_stopped(lane, part.group)
     {
         admission.blame(lane.turn.now, seat, part.group);
     }

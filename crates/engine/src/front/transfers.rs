@@ -20,6 +20,7 @@ use meridian_time::{Monotonic, Timestamp};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::admission::leaders::has_stopped;
 use super::asking::is_unanswered_for_too_long;
 use super::calls::{Call, Part, Stage};
 use super::leaving::{reply, reply_with_outcome, wait_ends};
@@ -67,8 +68,8 @@ struct Sending {
     leaving: Vec<Leaving>,
     /// The lowest time that it has a place at the gate for.
     at_gate: Timestamp,
-    /// Its rows have then moved to the window of their owners' group.
-    has_lacked_leader: bool,
+    /// Its group has stopped, and its rows have moved to that group's window.
+    is_blamed: bool,
 }
 
 impl Numbered for Sending {
@@ -217,7 +218,7 @@ impl Transfers {
             packed: 0,
             leaving: vec![],
             at_gate: Timestamp::MAX,
-            has_lacked_leader: false,
+            is_blamed: false,
         });
         self.by_first_row.insert(first_row, id);
         self.hints[group as usize][usize::from(is_hasty)][urgency] = self.open.len() as u32;
@@ -485,8 +486,8 @@ impl Front {
                 sending.send(lane);
                 resent += sending.packed;
             } else if let group = sending.part.group
-                && lane.peers.routes.leader(group).is_none()
-                && !std::mem::replace(&mut sending.has_lacked_leader, true)
+                && has_stopped(lane, group)
+                && !std::mem::replace(&mut sending.is_blamed, true)
             {
                 let seats = sending.rows.iter_mut().flat_map(|it| &mut it.window);
                 seats.for_each(|seat| self.admission.blame(lane.turn.now, seat, group));

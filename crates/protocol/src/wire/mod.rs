@@ -502,6 +502,8 @@ pub enum Answer {
     Line(Box<meridian_model::LineDetails>),
     /// For some of a slice's wallets, or all.
     Slice(Few<SliceRow>),
+    /// It waits for another group, which is stopped or far behind. An answer may still follow.
+    Stuck,
 }
 
 /// The balances of a strong read, at a higher timestamp than was asked for.

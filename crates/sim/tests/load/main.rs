@@ -5,4 +5,5 @@ mod contention;
 mod overload;
 mod real_clients;
 mod recovery;
+mod stopped_group;
 mod wide_transfers;

@@ -81,6 +81,12 @@ impl<B: Book> Leader<'_, B> {
             self.answer(caller, stamp, Answer::NotLeader);
             return None;
         }
+        if transfer.original().is_some()
+            && let Some(underway) = self.leadership.coordinator.transfers.get(key)
+            && self.is_stuck_draw(&underway.transfer)
+        {
+            self.answer(caller, stamp, Answer::Stuck);
+        }
         if let Some(underway) = self.leadership.coordinator.transfers.get_mut(key) {
             if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
                 return None;
@@ -254,6 +260,18 @@ impl<B: Book> Leader<'_, B> {
         self.reply(underway, stamp, Answer::Again);
     }
 
+    /// A capture, void or refund need not name its wallets, so its front cannot tell whom it waits for.
+    #[inline]
+    fn is_stuck_draw(&self, planned: &Transfer) -> bool {
+        let (turn, peers) = (&*self.lane.turn, &self.lane.peers);
+        let is_stopped = |group| {
+            let leader = peers.routes.leader(group);
+            leader.is_none_or(|it| peers.is_laggard(turn, (it, group), self.lane.disk_wait))
+        };
+        let groups = planned.legs.iter().map(|it| self.ledger.sharding.group_of(it.wallet));
+        planned.original().is_some() && groups.filter(|&it| it != self.ledger.group).any(is_stopped)
+    }
+
     pub(super) fn schedule_own(&mut self, mut underway: Box<PendingTransfer>) {
         let identity = underway.transfer.identity;
         let stamp = self.leadership.stamp_above_floor(underway.stamp);
@@ -271,6 +289,9 @@ impl<B: Book> Leader<'_, B> {
                 ),
             }
             return self.leadership.coordinator.transfers.insert(underway);
+        }
+        if let Some(caller) = underway.caller.filter(|_| self.is_stuck_draw(&underway.transfer)) {
+            self.answer(caller, underway.stamp, Answer::Stuck);
         }
         // It may have been waiting since before we began to await that group.
         if self.awaits_a_group_of(&underway.transfer) || !self.check_groups_of(&underway.transfer) {

@@ -235,7 +235,7 @@ impl Served {
 impl<B: Book> Leader<'_, B> {
     pub(crate) fn read(&mut self, caller: Caller, at: Timestamp, query: &Query) {
         if query.is_strong() && self.leadership.reads.blocked.has_strong(caller) {
-            return;
+            return self.tell_if_stuck(caller, at, query);
         }
         // The scans that follow a strong timestamp would each need an entry for this.
         if matches!(query, Query::Scan { .. } | Query::Newest(_)) {
@@ -254,7 +254,25 @@ impl<B: Book> Leader<'_, B> {
             Err(obstacle) => {
                 let is_new = self.block(caller, read, Kept::new(query), obstacle);
                 self.lane.turn.counters.reads_blocked += u64::from(is_new);
+                self.tell_if_stuck(caller, at, query);
             }
+        }
+    }
+
+    /// Whether a read at `at` waits for a Prepare that may stay open for long. Its front is told,
+    /// or it would take the wait for this leader's load and hold back the reads of other wallets.
+    #[inline]
+    pub(super) fn is_stuck(&self, slot: Slot, at: Timestamp) -> bool {
+        let (turn, oldest) = (&*self.lane.turn, self.leadership.escrow.oldest_claim(slot));
+        let long_ago = self.lane.order.proved_past(turn) - self.lane.peers.stuck_after(turn);
+        oldest.is_some_and(|stamp| stamp <= at.min(long_ago))
+    }
+
+    fn tell_if_stuck(&mut self, caller: Caller, at: Timestamp, query: &Query) {
+        let Query::Balances { wallets, .. } = query else { return };
+        let mut slots = wallets.iter().filter_map(|&it| self.ledger.book.find(it));
+        if slots.any(|it| self.is_stuck(it, at)) {
+            self.answer(caller, at, Answer::Stuck);
         }
     }
 

@@ -179,6 +179,9 @@ impl<B: Book> Leader<'_, B> {
     ) {
         if let Some(voted) = voted {
             if self.leadership.reads.blocked.has_strong(slice.caller_of(it.place)) {
+                if self.is_stuck(it.slot, slice.at) {
+                    self.answer(slice.caller_of(it.place), slice.at, Answer::Stuck);
+                }
                 return;
             }
             it.at = self.move_up(it.at, it.slot, voted);
@@ -186,6 +189,9 @@ impl<B: Book> Leader<'_, B> {
         }
         match self.try_wallet(&mut it, slice.confirmation) {
             Ok(row) => slice.unsent.push(row),
+            Err(Obstacle::Claim(slot)) if self.is_stuck(slot, slice.at) => {
+                self.wait_stuck(slice, it)
+            }
             Err(Obstacle::Claim(_)) => slice.pending.push(it),
             Err(obstacle) => {
                 self.lane.turn.counters.reads_blocked += 1;
@@ -252,6 +258,16 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     fn settled_until(&self) -> Timestamp {
         self.leadership.floor.min(self.readable())
+    }
+
+    /// Half of the room is kept for reads that will soon end. One that gets none is sent again by its front.
+    #[cold]
+    fn wait_stuck(&mut self, slice: &OpenSlice, it: Pending) {
+        self.lane.turn.counters.reads_blocked += 1;
+        self.answer(slice.caller_of(it.place), slice.at, Answer::Stuck);
+        if self.leadership.reads.blocked.len() < self.waiting_reads_max() / 2 {
+            self.wait_singly(slice, it, Obstacle::Claim(it.slot));
+        }
     }
 
     #[cold]

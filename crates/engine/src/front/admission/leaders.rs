@@ -95,6 +95,21 @@ pub fn groups_of<'a>(
     transfer.named_wallets().map(move |wallet| sharding.group_of(wallet))
 }
 
+/// Whether the group has no leader, or one that is hopelessly behind. What waits for it then moves to its window.
+#[inline]
+pub fn has_stopped(lane: &Lane, group: GroupId) -> bool {
+    lane.peers.routes.leader(group).is_none_or(|leader| {
+        lane.peers.links.lags.any_unbearable(lane.turn.now)
+            && beyond_own_disk(lane, lane.peers.delay_beyond_distance(&lane.turn, leader, group))
+                > timing::DELAY_HOPELESS
+    })
+}
+
+/// Where all disks are slow, a leader is late by a sync however little it is asked.
+fn beyond_own_disk(lane: &Lane, delay: Span) -> Span {
+    (delay - lane.replication.disk_wait(&lane.turn)).max(Span::ZERO)
+}
+
 /// `standing` tells whether the request's window is full, and whether its token is light.
 #[inline]
 pub fn are_too_slow(
@@ -121,9 +136,7 @@ fn draw(lane: &mut Lane, request: &Request, [is_full, is_light]: [bool; 2]) -> b
         // Followers serve the past, and the rest is rare or part of something longer.
         _ => None,
     };
-    // Where all disks are slow, a leader is late by a sync however little it is asked.
-    let delay =
-        (worst.unwrap_or(Span::ZERO) - lane.replication.disk_wait(&lane.turn)).max(Span::ZERO);
+    let delay = beyond_own_disk(lane, worst.unwrap_or(Span::ZERO));
     // The heavier tokens are shed until this one is no longer light.
     if is_light {
         return delay > timing::DELAY_HOPELESS;

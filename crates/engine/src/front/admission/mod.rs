@@ -76,6 +76,8 @@ pub struct Admission<T> {
     /// What may be under way in the lane, and in one window, whatever the leaders have shown.
     free: usize,
     free_in_window: usize,
+    /// It follows the groups' windows, and has no size. See [`Self::set_aside`].
+    aside: WindowId,
     /// Both by [`WindowId`].
     windows: Vec<Window>,
     queues: Vec<Queue<T>>,
@@ -112,7 +114,8 @@ impl<T> Admission<T> {
             weight_max: (requests_max / HEAVIEST_SHARE) as u32,
             free: free_within(requests_max, UNDER_WAY_FREE),
             free_in_window: (FREE_FOR_A_LEADER / lanes.max(1)).max(FREE_IN_WINDOW_MIN),
-            windows: (0..2 * groups).map(|_| Window::default()).collect(),
+            aside: WindowId::new(groups, false),
+            windows: (0..=2 * groups).map(|_| Window::default()).collect(),
             queues: (0..2 * groups).map(queue).collect(),
             waiting: VecDeque::new(),
             stuck: Default::default(),
@@ -250,7 +253,7 @@ impl<T> Admission<T> {
         }
         let (earlier, at) = self.new_leaders;
         self.new_leaders = (count + if now - at < WAIT_MAX { earlier } else { 0 }, now);
-        if self.new_leaders.0 * OUTAGE_SHARE > self.windows.len() / 2 {
+        if self.new_leaders.0 * OUTAGE_SHARE > self.queues.len() / 2 {
             (self.excused_until, self.new_leaders.0) = (now + AFTERMATH, 0);
         }
     }
@@ -373,11 +376,39 @@ impl<T> Admission<T> {
     /// It has turned out to wait for that group, and so must not fill another's window.
     pub fn blame(&mut self, now: Monotonic, seat: &mut Seat, group: GroupId) {
         let window = WindowId::new(group, seat.window.is_read());
-        if window != seat.window {
+        if ![window, self.aside].contains(&seat.window) {
             self.windows[seat.window.index()].abandon(seat.weight());
             self.windows[window.index()].start(now, seat.weight());
             seat.window = window;
         }
+    }
+
+    /// The leader of `group` has done what it can, and the request waits for some other group. It says no more of
+    /// any leader's load, so it leaves its window. All such requests get half of the room that the others leave.
+    /// Returns false if this one gets none.
+    pub fn set_aside(
+        &mut self,
+        now: Monotonic,
+        (seat, token): (&mut Seat, TokenId),
+        group: GroupId,
+        kept: usize,
+    ) -> bool {
+        if seat.window == self.aside {
+            return true;
+        }
+        let room = self.requests_max.saturating_sub(kept + self.all.queued);
+        let per_room = if self.is_light(token) { HELD_PER_ROOM } else { 1 };
+        let has_room = self.windows[self.aside.index()].under_way() < room * per_room;
+        let window = &mut self.windows[seat.window.index()];
+        if seat.window.group() == group {
+            window.count_finished(now, seat.weight(), self.profile.admitted_latency);
+        }
+        if has_room {
+            window.abandon(seat.weight());
+            seat.window = self.aside;
+            self.windows[self.aside.index()].start(now, seat.weight());
+        }
+        has_room
     }
 
     /// A read counts its leader's writes too. A write need not count the reads, which may all wait for one wallet.
@@ -385,8 +416,12 @@ impl<T> Admission<T> {
     fn has_room(&mut self, now: Monotonic, window: WindowId) -> bool {
         let (own, twin) = (&self.windows[window.index()], &self.windows[window.twin().index()]);
         let in_window = own.under_way() + usize::from(window.is_read()) * twin.under_way();
-        let elsewhere = if own.is_stuck { 0 } else { self.stuck.1.under_way };
-        self.all.under_way < self.free + elsewhere && in_window < self.free_in_window
+        let elsewhere = || {
+            let stuck = if own.is_stuck { 0 } else { self.stuck.1.under_way };
+            stuck + self.windows[self.aside.index()].under_way()
+        };
+        let beyond = (self.all.under_way + 1).saturating_sub(self.free);
+        (beyond == 0 || beyond <= elsewhere()) && in_window < self.free_in_window
             || !self.is_full(now, window)
     }
 

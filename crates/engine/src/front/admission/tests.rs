@@ -394,8 +394,7 @@ fn known_bug_a_light_token_waits_behind_what_a_flood_has_under_way() {
 }
 
 #[test]
-#[should_panic(expected = "is kept out")]
-fn known_bug_reads_that_wait_for_one_wallet_keep_out_their_groups_other_reads() {
+fn reads_that_wait_for_one_wallet_keep_out_none_of_their_groups_other_reads() {
     let (mut admission, mut now) =
         (Admission::<()>::new(Profile::ONE_REGION, REQUESTS_MAX, 1, 32), Monotonic::ZERO);
     let read = admission.seat(WindowId::new(0, true), 1);
@@ -406,6 +405,7 @@ fn known_bug_reads_that_wait_for_one_wallet_keep_out_their_groups_other_reads() 
         // One is answered at once, and the other is of the blocked wallet.
         (0..2).for_each(|_| admission.start(now, read, 0));
         admission.finish(now, read, 0);
+        assert!(admission.set_aside(now, (&mut { read }, 0), 0, 0));
     }
 }
 

@@ -96,9 +96,14 @@ impl Window {
 
     #[inline]
     pub fn finish(&mut self, now: Monotonic, weight: usize, target: Span) {
+        self.count_finished(now, weight, target);
+        self.abandon(weight);
+    }
+
+    #[inline]
+    pub fn count_finished(&mut self, now: Monotonic, weight: usize, target: Span) {
         self.age(now, target);
         (self.finished, self.progress_at) = (self.finished + weight, now);
-        self.abandon(weight);
     }
 
     #[inline]

@@ -1,5 +1,7 @@
 //! Small reads that share one timestamp, and the distinct wallets that they need of each group.
 
+use std::iter::successors;
+
 use meridian_model::{GroupId, WalletId, fetch_all, fetch_each, prefetch_end};
 use meridian_protocol::wire::{CallId, FrontRound, ReadMode, Sequence, Slice};
 use meridian_time::{Monotonic, Timestamp};
@@ -75,6 +77,8 @@ pub struct GroupSlice {
     pub unanswered: u16,
     /// For its first sending.
     pub round: Option<FrontRound>,
+    /// Its group has stopped, and its reads have moved to that group's window.
+    pub is_blamed: bool,
 }
 
 /// A read that waits at the gate, and the place of a wallet of it that does not exist.
@@ -229,6 +233,7 @@ impl Batch {
                     part: Part::new(group, false),
                     unanswered: 1,
                     round: None,
+                    is_blamed: false,
                 });
             }
         }
@@ -285,6 +290,18 @@ impl Batch {
             }
             next = previous;
         }
+    }
+
+    /// The uses of a place that the group has yet to answer, as their reads.
+    pub fn reads_of(&self, (group, place): (GroupId, u16)) -> impl Iterator<Item = u16> {
+        let is_asked = |it: &&Place| {
+            self.slices.get(usize::from(it.slice)).is_some_and(|it| it.part.group == group)
+        };
+        let last = self.places.get(usize::from(place)).filter(is_asked);
+        let use_at = |at: u16| self.uses.get(usize::from(at));
+        let uses =
+            successors(last.and_then(|it| use_at(it.last_use)), move |it| use_at(it.previous));
+        uses.map(|it| it.read)
     }
 
     #[inline(always)]

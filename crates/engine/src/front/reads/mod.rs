@@ -9,21 +9,24 @@
 
 mod batch;
 
-use meridian_model::{Endpoint, Failure, GroupId, Invalid, Reply};
+use meridian_model::{Endpoint, Failure, GroupId, Invalid, Overload, Reply};
 use meridian_ordering::Scope;
 use meridian_protocol::ports::Safeguard;
 use meridian_protocol::wire::{Answer, CallId, LedgerMessage, Query, ReadMode, Slice};
 use meridian_time::{Monotonic, Timestamp};
 
+use super::admission::Admission;
+use super::admission::leaders::has_stopped;
 use super::asking::{is_unanswered_for_too_long, put_off};
+use super::calls::Part;
 use super::leaving::{reply, wait_ends};
 use super::rounds::Rounds;
 use super::slots::Slots;
 use super::stamping::refusal_of_stamp;
 use super::sweep::{Life, overdue};
-use super::{Admitted, Front};
+use super::{Admitted, Arrival, Front};
 use crate::lane::Lane;
-use batch::{Batch, Hints, Kind, Known, Leaving, Stage};
+use batch::{Batch, GroupSlice, Hints, Kind, Known, Leaving, Stage};
 
 /// So many batches that have ended are kept for their memory.
 const SPARES_MAX: usize = 16;
@@ -236,6 +239,7 @@ impl Front {
                     self.settle_read(lane, id, Leaving { read, at: after, unknown: Some(place) });
                 }
             }
+            (Answer::Stuck, Some(place)) => self.set_reads_aside(lane, id, (group, place)),
             (Answer::NotLeader | Answer::Again, _) => {
                 let arrived = batch.arrived;
                 let parts = batch.slices.iter_mut().map(|it| &mut it.part);
@@ -256,6 +260,25 @@ impl Front {
         self.finish_reads(lane, id, &answered);
         answered.clear();
         self.reads.answered = answered;
+    }
+
+    /// Those for which there is no room are refused.
+    #[cold]
+    fn set_reads_aside(&mut self, lane: &mut Lane, id: CallId, (group, place): (GroupId, u16)) {
+        let Some(batch) = self.reads.batches.get(id) else { return };
+        for read in Vec::from_iter(batch.reads_of((group, place))) {
+            let kept = self.started();
+            let Some(batch) = self.reads.batches.get(id) else { return };
+            let Admitted { window: Some(seat), token, .. } = &mut batch.admitted[usize::from(read)]
+            else {
+                continue;
+            };
+            if self.admission.set_aside(lane.turn.now, (seat, *token), group, kept) {
+                lane.turn.counters.set_aside += 1;
+            } else {
+                self.fail_read(lane, (id, read), Overload::SlowLeader.refusal().into());
+            }
+        }
     }
 
     /// For those whose wallets have all been answered.
@@ -393,6 +416,10 @@ impl Front {
                 };
                 failed.extend(overdue(lane, life).map(|failure| ((batch.id, read), failure)));
             }
+            // A failover is over sooner.
+            if lane.turn.now - batch.arrived > lane.peers.stuck_after(&lane.turn) {
+                blame_stopped(lane, &mut self.admission, batch);
+            }
             if batch.stage == Stage::Asking && resent < resends_max {
                 let are_due = Vec::from_iter(
                     batch
@@ -430,6 +457,22 @@ impl Front {
         batch.unfinished -= 1;
         self.reads.len -= 1;
         self.reads.drop_if_finished(id);
+    }
+}
+
+/// Reads that wait for a stopped group move to its window.
+fn blame_stopped(lane: &Lane, admission: &mut Admission<Arrival>, batch: &mut Batch) {
+    for at in 0..batch.slices.len() {
+        let GroupSlice { part: Part { group, answered, .. }, is_blamed, .. } = batch.slices[at];
+        if answered || is_blamed || !has_stopped(lane, group) {
+            continue;
+        }
+        batch.slices[at].is_blamed = true;
+        let places = 0..batch.wallets.len() as u16;
+        for read in Vec::from_iter(places.flat_map(|place| batch.reads_of((group, place)))) {
+            let seat = batch.admitted[usize::from(read)].window.as_mut();
+            seat.into_iter().for_each(|seat| admission.blame(lane.turn.now, seat, group));
+        }
     }
 }
 
