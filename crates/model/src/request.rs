@@ -177,7 +177,7 @@ pub enum Scan {
     /// `from` wallets, and the next one's postings up to `after`.
     Postings { since: Timestamp, from: u32, after: Position },
     /// What another owner's commit at the scan's timestamp drew on this wallet's hold or transfer. A page of
-    /// [`LEGS_MAX`] rows has it all.
+    /// [`PLANNED_LEGS_MAX`](crate::PLANNED_LEGS_MAX) rows has it all.
     Draws { wallet: WalletId, by: Identity },
     /// One wallet's postings between these and up to the scan's timestamp, newest first.
     StatementBetween { wallet: WalletId, after: Position, before: Position },
@@ -268,14 +268,28 @@ impl Total {
     /// `totals` has one for each currency, in their order.
     pub fn add_to(self, totals: &mut Vec<Self>) {
         match totals.binary_search_by_key(&self.currency, |total| total.currency) {
-            Ok(at) => {
-                totals[at].wallets += self.wallets;
-                totals[at].balance += self.balance;
-                totals[at].opening_balance += self.opening_balance;
-                totals[at].fingerprint += self.fingerprint;
-            }
+            Ok(at) => totals[at].add(&self),
             Err(at) => totals.insert(at, self),
         }
+    }
+
+    /// Leaves one for each currency, in their order. To add each by itself would move all the others.
+    pub fn merge(totals: &mut Vec<Self>) {
+        totals.sort_by_key(|it| it.currency);
+        totals.dedup_by(|next, kept| {
+            let is_same = next.currency == kept.currency;
+            if is_same {
+                kept.add(next);
+            }
+            is_same
+        });
+    }
+
+    fn add(&mut self, more: &Self) {
+        self.wallets += more.wallets;
+        self.balance += more.balance;
+        self.opening_balance += more.opening_balance;
+        self.fingerprint += more.fingerprint;
     }
 }
 

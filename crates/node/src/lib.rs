@@ -11,11 +11,13 @@
 //! A node that is told to stop hands over its leads, and then ends as in a crash, which must be safe.
 
 mod archive;
+mod before_start;
 mod commands;
 mod copied;
 mod crew;
 mod folder;
 mod forked;
+mod heard_from;
 mod host;
 mod invitations;
 mod keys;
@@ -63,6 +65,7 @@ pub mod policy {
 }
 
 pub use archive::ArchiveOptions;
+pub use before_start::{Asking, fetch_newer_file};
 pub use crew::thread_turns_lanes;
 pub use folder::{RESTORING, label};
 pub use log_output::LogOutput;
@@ -71,6 +74,7 @@ pub use meridian_store::{EXIT_DISK_FAILED, OpenError};
 pub use newest_file::{caught_up, take_file};
 pub use observe::resident_bytes;
 pub use past::PastFile;
+pub use port::crowding::Crowding;
 pub use restore::{Founders, GroupBuilder};
 pub use service::thread_serves_callers;
 pub use start::{create, run};
@@ -98,11 +102,13 @@ struct Node {
     /// The data folder that it was started on.
     folder: std::path::PathBuf,
     /// The newest cluster file that it follows.
-    cluster: ArcSwap<ClusterFile>,
+    cluster: Arc<ArcSwap<ClusterFile>>,
     newest_file: Arc<newest_file::Keeper>,
     /// Why it does not follow the cluster file that is on its host.
     file_trouble: parking_lot::Mutex<Option<String>>,
     commands: commands::Record,
+    /// See [`heard_from`].
+    heard_earlier: std::collections::BTreeSet<NodeId>,
     invitations: invitations::Invitations,
     /// Held from reading the file to following it, so that epochs are followed in order.
     following: parking_lot::Mutex<()>,

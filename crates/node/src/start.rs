@@ -125,18 +125,25 @@ pub fn run(
         tracing::warn!(descriptors, places.api, "the limit on open files allows fewer connections");
     }
     let ports = Ports::new(places, budget.token_bytes);
+    let followed = Arc::new(ArcSwap::from_pointee(cluster.clone()));
+    port::crowding::watch(&ports, budget);
     let transport = Transport::start(
         peers_thread,
         (peer, ports.peer.clone()),
         Credentials::new(&cluster.id, id, peer_tls),
         (reload::peers(&cluster, id, options.direct_peers), cluster.roster()),
         period,
-        Inbound { lanes: lanes.clone(), store: store.clone(), time: time.detours().clone() },
+        Inbound {
+            lanes: lanes.clone(),
+            store: store.clone(),
+            time: time.detours().clone(),
+            cluster: followed.clone(),
+        },
     )?;
     let carrier = transport.clone();
     time.detours().carry_by(move |node, frame| carrier.send_time(node, frame));
     tracing::info!(name, api = %entry.api, http = %entry.http, replicas = stored.len(), "started");
-    let cluster = ArcSwap::from_pointee(cluster);
+    let cluster = followed;
     let (newest_file, unused) =
         (Keeper::start(folder.clone())?, cluster.load().invitations_path(id));
     newest_file.keep(cluster.load_full());
@@ -148,6 +155,7 @@ pub fn run(
         newest_file,
         file_trouble: None.into(),
         commands: crate::commands::Record::open(&folder),
+        heard_earlier: crate::heard_from::read(&folder),
         invitations: crate::invitations::Invitations::open(&folder, unused, mark.id()),
         lanes,
         transport,
@@ -174,6 +182,7 @@ pub fn run(
     start_lanes(&node, (&topology, limits), stored, &crew, &mark)?;
     past.keep_saving(node.lanes.clone(), node.disk_watch.clone(), mark.clone())?;
 
+    meridian_store::wait_for_room_from_now_on();
     let side = spawn_runtime("http".into(), Default::default)?;
     node.expire_tokens();
     let reads = service::start(&node, api)?;
@@ -182,6 +191,7 @@ pub fn run(
     tokio::spawn(node.clone().keep_expiring_tokens());
     let follower = node.clone();
     std::thread::Builder::new().name("keys".into()).spawn(move || follower.follow_keys())?;
+    tokio::spawn(node.clone().keep_saving_heard_from());
     tokio::spawn(spread::ask_at_random(node.clone()));
     tokio::spawn(spread::ask_the_suspect(node.clone()));
     // A ledger for tests has nobody to hand over to, and its command ends the process.
@@ -249,9 +259,8 @@ fn start_lanes(
             commit_wait: settings.commit_wait,
             limits: Limits {
                 wallets: node.wallets_max,
-                heal_after: (settings.heal_after_s > 0)
-                    .then(|| meridian_time::Span::from_secs(settings.heal_after_s.into())),
-                trusts_disks: settings.trust_disks && !node.has_moved,
+                heal_after: settings.heal_after(),
+                trusts_disks: node.trusts_disks(&settings),
                 is_for_tests: node.options.skip.is_some(),
                 ..limits
             },
@@ -278,6 +287,7 @@ struct Inbound {
     lanes: Arc<Lanes>,
     store: Store,
     time: Arc<Detours>,
+    cluster: Arc<ArcSwap<ClusterFile>>,
 }
 
 impl Receiver for Inbound {
@@ -294,6 +304,10 @@ impl Receiver for Inbound {
 
     fn answer_about_archive(&self, question: &[u8]) -> io::Result<Vec<u8>> {
         self.store.answer(question)
+    }
+
+    fn cluster_file(&self) -> io::Result<String> {
+        self.cluster.load().to_text().map_err(io::Error::other)
     }
 
     fn is_sick(&self) -> bool {

@@ -7,6 +7,7 @@
 //! [`meridian_engine::relay`] decides.
 
 mod archive;
+mod cluster_file;
 mod copy;
 mod copy_pace;
 mod delay;
@@ -80,6 +81,8 @@ pub trait Receiver: Send + Sync + 'static {
     fn export(&self, group: GroupId, stream: &mut dyn Duplex) -> io::Result<()>;
     /// So is this.
     fn answer_about_archive(&self, question: &[u8]) -> io::Result<Vec<u8>>;
+    /// And this, which gives the text of the one that the node follows.
+    fn cluster_file(&self) -> io::Result<String>;
 
     fn is_sick(&self) -> bool {
         false
@@ -394,12 +397,11 @@ impl Transport {
 
     async fn greet(
         &self,
-        socket: tokio::net::TcpStream,
+        call: handshake::Call,
         peer: &Peer,
         purpose: Purpose,
     ) -> io::Result<Connection> {
-        let greeted =
-            self.credentials.greet(socket, peer, self.file_versions.ours(), purpose).await;
+        let greeted = self.credentials.greet(call, peer, self.file_versions.ours(), purpose).await;
         if greeted.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
             self.file_versions.refused_by(peer.id);
         }
@@ -439,6 +441,7 @@ impl Transport {
             Purpose::Frames => self.link(hello.from).offer(self.credentials.me, connection),
             Purpose::Copy(group) => self.serve_copy(hello, group, connection),
             Purpose::Archive => self.answer_about_archive(hello, connection),
+            Purpose::ClusterFile => self.serve_cluster_file(hello, connection),
         }
         Ok(())
     }
