@@ -263,6 +263,8 @@ counters! {
     reads_blocked
     /// Requests that left their leader's window, since they wait for another group.
     set_aside
+    /// Small requests that could not start at once, and so took the slower way through admission.
+    requests_unpacked
     /// Times that a blocked wallet of a slice was tried again.
     reads_retried
     /// Wallets that left their slice at a leader, and were read singly.

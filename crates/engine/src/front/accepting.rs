@@ -27,10 +27,9 @@ impl Front {
             let RequestTime { seen, deadline, .. } = requests.time_of(conditions);
             let own =
                 lane.order.clock.ok().filter(|own| seen < own.latest && counter <= deadline)?;
-            let are_quick = !lane.peers.links.lags.any_unbearable(now) && !lane.order.is_cut_off;
-            are_quick.then(|| (own.latest + (deadline - counter), seen))
+            (!lane.order.is_cut_off).then(|| (own.latest + (deadline - counter), seen))
         };
-        let mut last = None;
+        let (mut last, may_any_lag) = (None, lane.peers.links.lags.any_unbearable(now));
         for (ticket, (request, conditions)) in (requests.first_ticket..).zip(requests.small.iter())
         {
             let terms = match last {
@@ -43,8 +42,9 @@ impl Front {
                 let is_read = matches!(request, PackedRequest::Read { .. });
                 let window =
                     self.admission.riskiest(lane, groups, is_read).expect("it has a wallet");
-                if let AdmissionDecision::Start =
-                    self.admission.decide(now, window, token, waited, self.started())
+                if !(may_any_lag && self.laggards.include_any(lane, wallets.groups()))
+                    && let AdmissionDecision::Start =
+                        self.admission.decide(now, window, token, waited, self.started())
                 {
                     let seat = self.admission.seat(window, request.weight(wallets.count));
                     self.admission.start(now, seat, token);
@@ -53,6 +53,7 @@ impl Front {
                     continue;
                 }
             }
+            lane.turn.counters.requests_unpacked += 1;
             self.accept(lane, ticket, request.into(), requests.time_of(conditions));
         }
     }

@@ -69,7 +69,7 @@ impl Front {
                 }
                 return self.calls.watch(id);
             }
-            Answer::Stuck => return self.set_call_aside(lane, id, group),
+            Answer::Stuck(_) => return self.set_call_aside(lane, id, group),
             Answer::Blocked(stamp) => {
                 lane.turn.counters.reads_moved_back += 1;
                 call.has_moved_back = true;
@@ -171,7 +171,9 @@ impl Front {
     fn set_call_aside(&mut self, lane: &mut Lane, id: CallId, group: GroupId) {
         let kept = self.started();
         let Some(call) = self.calls.get(id) else { return };
-        let Some(seat) = &mut call.window else { return };
+        let Some(seat) = call.window.as_mut().filter(|it| !self.admission.is_aside(**it)) else {
+            return;
+        };
         if self.admission.set_aside(lane.turn.now, (seat, call.token), group, kept) {
             lane.turn.counters.set_aside += 1;
         } else if !call.request.writes() {

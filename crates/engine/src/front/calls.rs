@@ -188,7 +188,7 @@ impl Call {
         let Stage::Asking(asking) = &self.stage else { return true };
         match (answer, &self.request) {
             (Answer::Again | Answer::NeedsWitness | Answer::NotLeader | Answer::Invalid(_), _)
-            | (Answer::Stuck, _)
+            | (Answer::Stuck(_), _)
             | (Answer::Conflict, Request::Transfer(_))
             | (
                 Answer::HalfApplied(_),

@@ -31,6 +31,7 @@ use meridian_time::{Monotonic, Timestamp};
 use rand::Rng;
 
 use crate::lane::Lane;
+use admission::leaders::Laggards;
 use admission::{Admission, Seat};
 use advance::Advance;
 use calls::Call;
@@ -67,6 +68,7 @@ pub struct Front {
     transfers: Transfers,
     rounds: Rounds,
     admission: Admission<Arrival>,
+    laggards: Laggards,
     /// By group, as admission last heard.
     last_leaders: Vec<Option<Endpoint>>,
     seen: Seen,
@@ -94,6 +96,7 @@ impl Front {
                 lane.turn.config.topology.sharding.groups + 1,
                 nodes.map(|it| usize::from(it.lanes)).sum(),
             ),
+            laggards: Laggards::new(lane.turn.config.topology.sharding.groups),
             last_leaders: (0..lane.turn.config.topology.sharding.groups)
                 .map(|group| lane.peers.routes.leader(group))
                 .collect(),

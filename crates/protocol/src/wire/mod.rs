@@ -503,7 +503,8 @@ pub enum Answer {
     /// For some of a slice's wallets, or all.
     Slice(Few<SliceRow>),
     /// It waits for another group, which is stopped or far behind. An answer may still follow.
-    Stuck,
+    /// For a slice, these are the places of the wallets that do.
+    Stuck(Few<u16>),
 }
 
 /// The balances of a strong read, at a higher timestamp than was asked for.

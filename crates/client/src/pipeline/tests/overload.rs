@@ -251,10 +251,10 @@ fn retries_for_a_stopped_group_leave_some_budget_for_others() {
     let mut world = World::new();
     pay_a_busy_payee(&mut world, 0, 4_000, Span::from_millis(100));
     world.set_all(Mood::Failing(Overload::Full.refusal().into()));
-    let unlucky = world.transfer_to(2);
+    let unlucky = world.transfer_to(0);
     world.run(1, || vec![unlucky.clone(); 100]);
     world.set_all(Mood::Healthy);
-    pay_a_busy_payee(&mut world, 0, 500, Span::ZERO);
+    pay_a_busy_payee(&mut world, 0, 500, Span::from_millis(100));
     let served = world.done.iter().filter(|(_, done)| done.item == unlucky && done.result.is_ok());
     assert_eq!(served.count(), 100);
 }

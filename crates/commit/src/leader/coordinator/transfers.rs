@@ -85,7 +85,7 @@ impl<B: Book> Leader<'_, B> {
             && let Some(underway) = self.leadership.coordinator.transfers.get(key)
             && self.is_stuck_draw(&underway.transfer)
         {
-            self.answer(caller, stamp, Answer::Stuck);
+            self.answer(caller, stamp, Answer::Stuck(Few::default()));
         }
         if let Some(underway) = self.leadership.coordinator.transfers.get_mut(key) {
             if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
@@ -294,7 +294,7 @@ impl<B: Book> Leader<'_, B> {
             return self.leadership.coordinator.transfers.insert(underway);
         }
         if let Some(caller) = underway.caller.filter(|_| self.is_stuck_draw(&underway.transfer)) {
-            self.answer(caller, underway.stamp, Answer::Stuck);
+            self.answer(caller, underway.stamp, Answer::Stuck(Few::default()));
         }
         // No change of terms is claimed beside another, so a status that is current now stays so until the commit.
         let is_outdated = underway

@@ -272,7 +272,7 @@ impl<B: Book> Leader<'_, B> {
         let Query::Balances { wallets, .. } = query else { return };
         let mut slots = wallets.iter().filter_map(|&it| self.ledger.book.find(it));
         if slots.any(|it| self.is_stuck(it, at)) {
-            self.answer(caller, at, Answer::Stuck);
+            self.answer(caller, at, Answer::Stuck(Few::default()));
         }
     }
 
@@ -286,7 +286,13 @@ impl<B: Book> Leader<'_, B> {
 
     /// Returns whether it has taken a new place.
     fn block(&mut self, caller: Caller, read: Read, query: Kept, obstacle: Obstacle) -> bool {
-        if self.leadership.reads.blocked.len() >= self.waiting_reads_max() {
+        let (len, most) = (self.leadership.reads.blocked.len(), self.waiting_reads_max());
+        // Half of the room is kept for reads that will soon end. Its front will send this one again.
+        if 2 * len >= most && matches!(obstacle, Obstacle::Claim(it) if self.is_stuck(it, read.at))
+        {
+            return false;
+        }
+        if len >= most {
             self.answer(caller, read.at, Answer::Again);
             return false;
         }

@@ -127,6 +127,7 @@ impl<B: Book> Leader<'_, B> {
         let mut lookups = std::mem::take(&mut self.leadership.lookups);
         lookups.wallets.extend_from_slice(&asked.wallets);
         self.find_all(&mut lookups);
+        let mut stuck = Few::default();
         let named = asked.wallets.iter().zip(asked.places.iter());
         for ((&wallet, &place), found) in named.zip(&lookups.found) {
             let (book, escrow) = (&self.ledger.book, &self.leadership.escrow);
@@ -140,7 +141,9 @@ impl<B: Book> Leader<'_, B> {
                 slice.unsent.push(SliceRow { place, balance, from: at, until: settled });
             } else if is_old && may_wait {
                 let pending = Pending { wallet, slot, place, at, voted: None };
-                self.read_busy_wallet(&mut slice, pending, voted);
+                if self.read_busy_wallet(&mut slice, pending, voted) && self.is_stuck(slot, at) {
+                    stuck.push(place);
+                }
             } else {
                 self.read_singly(slice.caller_of(place), at, wallet, asked.how);
             }
@@ -149,6 +152,9 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         self.leadership.lookups = lookups;
+        if !stuck.is_empty() {
+            self.answer(caller, at, Answer::Stuck(stuck));
+        }
         self.lane.turn.counters.reads_blocked += slice.pending.len() as u64;
         match confirmation {
             _ if slice.len() == 0 => {}
@@ -169,35 +175,32 @@ impl<B: Book> Leader<'_, B> {
         self.read(caller, at, &Query::Balances { wallets: [wallet].into_iter().collect(), how });
     }
 
-    /// For one that has a claim or a later posting. `voted` is set if the read is strong.
+    /// For one that has a claim or a later posting. `voted` is set if the read is strong. Returns whether it may wait for a claim.
     #[inline]
     fn read_busy_wallet(
         &mut self,
         slice: &mut OpenSlice,
         mut it: Pending,
         voted: Option<Timestamp>,
-    ) {
+    ) -> bool {
         if let Some(voted) = voted {
             if self.leadership.reads.blocked.has_strong(slice.caller_of(it.place)) {
-                if self.is_stuck(it.slot, slice.at) {
-                    self.answer(slice.caller_of(it.place), slice.at, Answer::Stuck);
-                }
-                return;
+                return true;
             }
             it.at = self.move_up(it.at, it.slot, voted);
             it.voted = self.last_decided_elsewhere(it.slot, voted);
         }
-        match self.try_wallet(&mut it, slice.confirmation) {
+        let result = self.try_wallet(&mut it, slice.confirmation);
+        let is_blocked = result.is_err();
+        match result {
             Ok(row) => slice.unsent.push(row),
-            Err(Obstacle::Claim(slot)) if self.is_stuck(slot, slice.at) => {
-                self.wait_stuck(slice, it)
-            }
             Err(Obstacle::Claim(_)) => slice.pending.push(it),
             Err(obstacle) => {
                 self.lane.turn.counters.reads_blocked += 1;
                 self.wait_singly(slice, it, obstacle)
             }
         }
+        is_blocked
     }
 
     #[inline(always)]
@@ -258,16 +261,6 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     fn settled_until(&self) -> Timestamp {
         self.leadership.floor.min(self.readable())
-    }
-
-    /// Half of the room is kept for reads that will soon end. One that gets none is sent again by its front.
-    #[cold]
-    fn wait_stuck(&mut self, slice: &OpenSlice, it: Pending) {
-        self.lane.turn.counters.reads_blocked += 1;
-        self.answer(slice.caller_of(it.place), slice.at, Answer::Stuck);
-        if self.leadership.reads.blocked.len() < self.waiting_reads_max() / 2 {
-            self.wait_singly(slice, it, Obstacle::Claim(it.slot));
-        }
     }
 
     #[cold]

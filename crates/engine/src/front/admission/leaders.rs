@@ -110,6 +110,34 @@ fn beyond_own_disk(lane: &Lane, delay: Span) -> Span {
     (delay - lane.replication.disk_wait(&lane.turn)).max(Span::ZERO)
 }
 
+fn delay_of(lane: &mut Lane, group: GroupId) -> Span {
+    lane.peers.check_route(&lane.turn, group);
+    let leader = lane.peers.routes.leader(group);
+    leader.map_or(Span::ZERO, |it| lane.peers.delay_beyond_distance(&lane.turn, it, group))
+}
+
+/// By group: whether its leader was too far behind, and the turn that found that out.
+/// One late peer must not make each request dearer just when the lane has a backlog to work off.
+pub struct Laggards(Vec<(bool, u64)>);
+
+impl Laggards {
+    pub fn new(groups: u32) -> Self {
+        Self(vec![(false, u64::MAX); groups as usize])
+    }
+
+    /// Otherwise [`are_too_slow`] is false for a request that needs these groups.
+    #[inline]
+    pub fn include_any(&mut self, lane: &mut Lane, groups: &[GroupId]) -> bool {
+        groups.iter().any(|&group| {
+            let (known, turn) = (&mut self.0[group as usize], lane.turn.counters.turns);
+            if known.1 != turn {
+                *known = (delay_of(lane, group) > timing::DELAY_BEARABLE, turn);
+            }
+            known.0
+        })
+    }
+}
+
 /// `standing` tells whether the request's window is full, and whether its token is light.
 #[inline]
 pub fn are_too_slow(
@@ -122,13 +150,8 @@ pub fn are_too_slow(
 
 #[cold]
 fn draw(lane: &mut Lane, request: &Request, [is_full, is_light]: [bool; 2]) -> bool {
-    let delay_of = |wallet: WalletId| {
-        let group = lane.turn.config.topology.sharding.group_of(wallet);
-        lane.peers.check_route(&lane.turn, group);
-        lane.peers.routes.leader(group).map_or(Span::ZERO, |leader| {
-            lane.peers.delay_beyond_distance(&lane.turn, leader, group)
-        })
-    };
+    let sharding = lane.turn.config.topology.sharding;
+    let delay_of = |wallet: WalletId| delay_of(lane, sharding.group_of(wallet));
     let worst = match request {
         Request::Transfer(transfer) => transfer.named_wallets().map(delay_of).max(),
         Request::Balances { wallets, at: ReadAt::Strong | ReadAt::Leased | ReadAt::Unblocked }

@@ -383,6 +383,10 @@ impl<T> Admission<T> {
         }
     }
 
+    pub fn is_aside(&self, seat: Seat) -> bool {
+        seat.window == self.aside
+    }
+
     /// The leader of `group` has done what it can, and the request waits for some other group. It says no more of
     /// any leader's load, so it leaves its window. All such requests get half of the room that the others leave.
     /// Returns false if this one gets none.
@@ -393,9 +397,6 @@ impl<T> Admission<T> {
         group: GroupId,
         kept: usize,
     ) -> bool {
-        if seat.window == self.aside {
-            return true;
-        }
         let room = self.requests_max.saturating_sub(kept + self.all.queued);
         let per_room = if self.is_light(token) { HELD_PER_ROOM } else { 1 };
         let has_room = self.windows[self.aside.index()].under_way() < room * per_room;

@@ -79,6 +79,8 @@ pub struct GroupSlice {
     pub round: Option<FrontRound>,
     /// Its group has stopped, and its reads have moved to that group's window.
     pub is_blamed: bool,
+    /// Its leader has said that it waits for another group, so asking again would not hurry it.
+    pub is_stuck: bool,
 }
 
 /// A read that waits at the gate, and the place of a wallet of it that does not exist.
@@ -234,6 +236,7 @@ impl Batch {
                     unanswered: 1,
                     round: None,
                     is_blamed: false,
+                    is_stuck: false,
                 });
             }
         }

@@ -12,6 +12,7 @@ mod batch;
 use meridian_model::{Endpoint, Failure, GroupId, Invalid, Overload, Reply};
 use meridian_ordering::Scope;
 use meridian_protocol::ports::Safeguard;
+use meridian_protocol::timing;
 use meridian_protocol::wire::{Answer, CallId, LedgerMessage, Query, ReadMode, Slice};
 use meridian_time::{Monotonic, Timestamp};
 
@@ -239,7 +240,13 @@ impl Front {
                     self.settle_read(lane, id, Leaving { read, at: after, unknown: Some(place) });
                 }
             }
-            (Answer::Stuck, Some(place)) => self.set_reads_aside(lane, id, (group, place)),
+            (Answer::Stuck(places), place) => {
+                let slices = batch.slices.iter_mut().filter(|it| it.part.group == group);
+                slices.for_each(|it| it.is_stuck = true);
+                for place in places.iter().copied().chain(place) {
+                    self.set_reads_aside(lane, id, (group, place));
+                }
+            }
             (Answer::NotLeader | Answer::Again, _) => {
                 let arrived = batch.arrived;
                 let parts = batch.slices.iter_mut().map(|it| &mut it.part);
@@ -273,7 +280,8 @@ impl Front {
             else {
                 continue;
             };
-            if self.admission.set_aside(lane.turn.now, (seat, *token), group, kept) {
+            if self.admission.is_aside(*seat) {
+            } else if self.admission.set_aside(lane.turn.now, (seat, *token), group, kept) {
                 lane.turn.counters.set_aside += 1;
             } else {
                 self.fail_read(lane, (id, read), Overload::SlowLeader.refusal().into());
@@ -421,12 +429,10 @@ impl Front {
                 blame_stopped(lane, &mut self.admission, batch);
             }
             if batch.stage == Stage::Asking && resent < resends_max {
-                let are_due = Vec::from_iter(
-                    batch
-                        .slices
-                        .iter()
-                        .map(|it| is_unanswered_for_too_long(lane, &it.part, batch.arrived, None)),
-                );
+                let are_due = Vec::from_iter(batch.slices.iter().map(|it| {
+                    let patience = it.is_stuck.then_some(timing::ATTEMPT);
+                    is_unanswered_for_too_long(lane, &it.part, batch.arrived, patience)
+                }));
                 resent += batch
                     .slices
                     .iter()

@@ -1,5 +1,7 @@
 //! What others take from a node moves its groups. What its own work costs it does not.
 
+use std::time::Duration;
+
 use meridian_sim::Sickness::{Chores, Stolen, Stopped};
 
 use super::*;
@@ -43,6 +45,18 @@ fn a_leader_that_loses_three_quarters_of_its_cpu_to_other_guests_is_done_without
 #[test]
 fn a_leader_that_is_stopped_for_three_quarters_of_the_time_is_done_without() {
     assert!(misses_nothing_beside(stops(15, 5)) && misses_nothing_beside(stops(75, 25)));
+}
+
+/// A delay is remembered for 8 s, and each request was once examined singly for all that time.
+#[test]
+fn requests_cost_no_more_once_a_starved_node_leads_nothing() {
+    let mix = Mix::new(Workload::Peak, 20_000, 5_000.0, 3.0);
+    let config = Config { warmup: Duration::from_secs(5), ..Config::new(Load::Workload(mix)) };
+    let shape = Shape { hardware: Some(Hardware::default()), ..three_regions(6) };
+    let mut run = LoadRun::new(shape, config, 1);
+    run.faults.push((SECOND, sick(4, stops(600, 100), 100)));
+    let report = run.run().unwrap();
+    assert!(count(&report, "requests_unpacked") < 300.0, "of 30,000: {report}");
 }
 
 /// Nothing tells it from one with a hot group, whose load would follow the lead.
