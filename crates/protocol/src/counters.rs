@@ -261,6 +261,10 @@ counters! {
     reads_shared
     /// Reads that waited at a leader, as for an open Prepare.
     reads_blocked
+    /// Requests that left their leader's window, since they wait for another group.
+    set_aside
+    /// Small requests that could not start at once, and so took the slower way through admission.
+    requests_unpacked
     /// Times that a blocked wallet of a slice was tried again.
     reads_retried
     /// Wallets that left their slice at a leader, and were read singly.

@@ -32,6 +32,7 @@ use meridian_time::{Monotonic, Timestamp};
 use rand::Rng;
 
 use crate::lane::Lane;
+use admission::leaders::Laggards;
 use admission::{Admission, Seat};
 use advance::Advance;
 use calls::Call;
@@ -68,6 +69,7 @@ pub struct Front {
     transfers: Transfers,
     rounds: Rounds,
     admission: Admission<Arrival>,
+    laggards: Laggards,
     /// By group, as admission last heard.
     last_leaders: Vec<Option<Endpoint>>,
     seen: Seen,
@@ -95,6 +97,7 @@ impl Front {
                 lane.turn.config.topology.sharding.groups + 1,
                 nodes.map(|it| usize::from(it.lanes)).sum(),
             ),
+            laggards: Laggards::new(lane.turn.config.topology.sharding.groups),
             last_leaders: (0..lane.turn.config.topology.sharding.groups)
                 .map(|group| lane.peers.routes.leader(group))
                 .collect(),

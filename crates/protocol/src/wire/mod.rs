@@ -285,6 +285,8 @@ pub enum Message {
         group: GroupId,
         node: NodeId,
     },
+    /// Ends a frame that tells of a [backlog](Header::backlog_ms). These groups of the sender's have no part in it.
+    Prompt(Vec<GroupId>),
 }
 
 /// For a group's leader, though any replica may answer a read at or below its safe time.
@@ -502,6 +504,9 @@ pub enum Answer {
     Line(Box<meridian_model::LineDetails>),
     /// For some of a slice's wallets, or all.
     Slice(Few<SliceRow>),
+    /// It waits for another group, which is stopped or far behind. An answer may still follow.
+    /// For a slice, these are the places of the wallets that do.
+    Stuck(Few<u16>),
 }
 
 /// The balances of a strong read, at a higher timestamp than was asked for.
@@ -634,6 +639,7 @@ impl Message {
                 | Self::Digests { .. }
                 | Self::Ping
                 | Self::Alive
+                | Self::Prompt(_)
                 | Self::Census
                 | Self::Counted { .. }
                 | Self::MastersHeard { .. }

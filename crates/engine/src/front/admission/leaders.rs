@@ -95,6 +95,49 @@ pub fn groups_of<'a>(
     transfer.named_wallets().map(move |wallet| sharding.group_of(wallet))
 }
 
+/// Whether the group has no leader, or one that is hopelessly behind. What waits for it then moves to its window.
+#[inline]
+pub fn has_stopped(lane: &Lane, group: GroupId) -> bool {
+    lane.peers.routes.leader(group).is_none_or(|leader| {
+        lane.peers.links.lags.any_unbearable(lane.turn.now)
+            && beyond_own_disk(lane, lane.peers.delay_beyond_distance(&lane.turn, leader, group))
+                > timing::DELAY_HOPELESS
+    })
+}
+
+/// Where all disks are slow, a leader is late by a sync however little it is asked.
+fn beyond_own_disk(lane: &Lane, delay: Span) -> Span {
+    (delay - lane.replication.disk_wait(&lane.turn)).max(Span::ZERO)
+}
+
+fn delay_of(lane: &mut Lane, group: GroupId) -> Span {
+    lane.peers.check_route(&lane.turn, group);
+    let leader = lane.peers.routes.leader(group);
+    leader.map_or(Span::ZERO, |it| lane.peers.delay_beyond_distance(&lane.turn, it, group))
+}
+
+/// By group: whether its leader was too far behind, and the turn that found that out.
+/// One late peer must not make each request dearer just when the lane has a backlog to work off.
+pub struct Laggards(Vec<(bool, u64)>);
+
+impl Laggards {
+    pub fn new(groups: u32) -> Self {
+        Self(vec![(false, u64::MAX); groups as usize])
+    }
+
+    /// Otherwise [`are_too_slow`] is false for a request that needs these groups.
+    #[inline]
+    pub fn include_any(&mut self, lane: &mut Lane, groups: &[GroupId]) -> bool {
+        groups.iter().any(|&group| {
+            let (known, turn) = (&mut self.0[group as usize], lane.turn.counters.turns);
+            if known.1 != turn {
+                *known = (delay_of(lane, group) > timing::DELAY_BEARABLE, turn);
+            }
+            known.0
+        })
+    }
+}
+
 /// `standing` tells whether the request's window is full, and whether its token is light.
 #[inline]
 pub fn are_too_slow(
@@ -107,14 +150,8 @@ pub fn are_too_slow(
 
 #[cold]
 fn draw(lane: &mut Lane, request: &Request, [is_full, is_light]: [bool; 2]) -> bool {
-    let delay_of = |wallet: WalletId| {
-        let group = lane.turn.config.topology.sharding.group_of(wallet);
-        lane.peers.check_route(&lane.turn, group);
-        lane.peers
-            .routes
-            .leader(group)
-            .map_or(Span::ZERO, |leader| lane.peers.delay_beyond_distance(&lane.turn, leader))
-    };
+    let sharding = lane.turn.config.topology.sharding;
+    let delay_of = |wallet: WalletId| delay_of(lane, sharding.group_of(wallet));
     let worst = match request {
         Request::Transfer(transfer) => transfer.named_wallets().map(delay_of).max(),
         Request::Balances { wallets, at: ReadAt::Strong | ReadAt::Leased | ReadAt::Unblocked }
@@ -122,9 +159,7 @@ fn draw(lane: &mut Lane, request: &Request, [is_full, is_light]: [bool; 2]) -> b
         // Followers serve the past, and the rest is rare or part of something longer.
         _ => None,
     };
-    // Where all disks are slow, a leader is late by a sync however little it is asked.
-    let delay =
-        (worst.unwrap_or(Span::ZERO) - lane.replication.disk_wait(&lane.turn)).max(Span::ZERO);
+    let delay = beyond_own_disk(lane, worst.unwrap_or(Span::ZERO));
     // The heavier tokens are shed until this one is no longer light.
     if is_light {
         return delay > timing::DELAY_HOPELESS;
