@@ -13,4 +13,4 @@ To lengthen a sample's life would also lengthen the masters' silence after a reb
 
 **The cost.** In holdover the interval is that of the last samples, and not the best of eight.
 
-**What is left.** An interval that is over 2 ms wide to begin with passes the error bound sooner.
+**What is left.** An interval that is over 2 ms wide to begin with passes the error bound sooner. Among three regions the masters' word on the others can end up to 0.15 s sooner, which only more frequent polls between regions would mend.

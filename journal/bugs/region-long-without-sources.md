@@ -6,10 +6,10 @@
 
 **The cause.** A step can hide in so much drift, and order used to rest on knowing all steps. Now it rests on what the regions measure, and the wait only keeps a region from starting far from others that have gone on.
 
-**The fix.** They wait only while the regions that they hear are no quorum. Otherwise no others can be going on without them, and with fewer they could not answer anyway.
+**The fix.** They wait only while the regions that they hear are no quorum. Otherwise no quorum of others can be going on without them.
 
-**The test.** `regions_that_were_long_without_their_sources_go_on_if_they_are_a_quorum`. The test of the known bug could never have passed, since it left the second of two regions alone.
+**The test.** `regions_that_were_long_without_their_sources_go_on_if_they_are_a_quorum`.
 
 **The cost.** None.
 
-**What is left.** If some of the masters see a step that hides in the others' drift, their clocks differ and the time must be restarted. That takes every region, as after a power cut.
+**What is left.** Fewer than a quorum still wait, such as the second of two regions. If some of the masters see a step that hides in the others' drift, their clocks differ and the time must be restarted. That takes every region, as after a power cut.

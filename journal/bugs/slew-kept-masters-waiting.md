@@ -14,4 +14,4 @@ Masters whose sources differ propose different times, and so wait by themselves 
 
 **The cost.** A region that follows another within seconds of a step that hides in their distance takes the other's offset from before that step. It is then in doubt until the difference is given back.
 
-**The restart that took 7 s longer** with a new offset had three causes. This was one. The covers also held the sources' time under the old offset, which was [mended earlier](../waiting-for-far-clocks.md#wrong-guesses), and that test guards too. The third needs [distant regions](round-trip-of-cover.md).
+**The restart that took 7 s longer** with a new offset had three causes. This was one. The covers also held the sources' time under the old offset, which was [mended earlier](../waiting-for-far-clocks.md#wrong-guesses), and that test guards too. The third needs [distant regions](round-trip-of-cover.md#seven-seconds-after-every-reboot).
