@@ -293,9 +293,19 @@ fn masters_that_are_slow_to_reach_cause_no_refusal_while_the_last_agreement_serv
     cluster.run("clock --json").fails(1, "");
 }
 
-/// No log knows of the last `Now`, and no node is left to tell the others.
 #[test]
 fn nodes_that_restart_after_the_sources_have_stepped_back_tell_no_earlier_time() {
+    restart_all_after("step -5s");
+}
+
+/// That is beyond the assumptions. Only the time that each node has saved shows it.
+#[test]
+fn nodes_that_restart_while_all_masters_lie_alike_tell_no_earlier_time() {
+    restart_all_after("lie -5s");
+}
+
+/// No log knows of the last `Now`, and no node is left to tell the others. Every master gets the fault.
+fn restart_all_after(fault: &str) {
     let mut cluster = Cluster::start();
     cluster.fleet.wait_for(Goal::Settled).unwrap();
     let said = block_on(cluster.client.now_on(0)).unwrap().earliest;
@@ -309,7 +319,7 @@ fn nodes_that_restart_after_the_sources_have_stepped_back_tell_no_earlier_time()
     eventually("the time is saved", || nodes.iter().all(|node| saved(node) > said.as_nanos()));
     nodes.iter().for_each(|node| cluster.fleet.kill(node).unwrap());
     for master in cluster.fleet.cluster().masters_in(0) {
-        cluster.run(&format!("fault {} step -5s", master.name)).succeeds();
+        cluster.run(&format!("fault {} {fault}", master.name)).succeeds();
     }
     nodes.iter().for_each(|node| cluster.fleet.start(node).unwrap());
     eventually("node0 tells the time again", || {

@@ -147,6 +147,20 @@ mod tests {
         }
     }
 
+    /// A hub has its block and the other hubs.
+    #[test]
+    fn a_hub_has_few_links_in_use_and_any_other_node_has_one() {
+        for (nodes, most) in [(66, 15), (200, 27), (600, 48), (1_200, 68)] {
+            let tables = tables(nodes, 3);
+            for me in 0..nodes {
+                let next = |to| path(&tables, me, to, None).first().copied();
+                let links = BTreeSet::from_iter((0..nodes).filter_map(next)).len();
+                let is_hub = tables[usize::from((me + 1) % nodes)][usize::from(me)].is_hub;
+                assert!(links <= if is_hub { most } else { 1 }, "{me} of {nodes} has {links}");
+            }
+        }
+    }
+
     #[test]
     fn frames_get_round_any_dead_node_in_clusters_of_any_shape() {
         for (nodes, regions) in [(10, 1), (23, 1), (48, 1), (29, 2), (50, 3), (10, 7)] {

@@ -8,6 +8,7 @@ mod far_ahead;
 mod frozen;
 mod isolated_minority;
 mod leaps;
+mod local_now;
 mod masters_hosts;
 mod missed_step;
 mod old_disks;

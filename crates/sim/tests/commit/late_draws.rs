@@ -86,8 +86,9 @@ fn a_draw_that_only_its_late_posting_has_kept_still_counts() -> Ending {
 
 /// The courier owns a refund of 6 out of 9. The payer's group loses its leg, and is resumed while it cannot reach the
 /// courier's. If it posts a late copy, it is cut off again before it has been told of the leg that it lost.
-/// An old release is then upgraded.
-fn draw_before_reconciling(is_old: bool) -> Ending {
+/// An old release is then upgraded. Returns how many legs were posted late in all seeds.
+fn draw_before_reconciling(is_old: bool) -> Result<u64, Violation> {
+    let mut late = 0;
     for seed in 1..=6 {
         let mut story = if is_old { story_of_release_0_4(seed)? } else { Story::begin(seed)? };
         let ([shop], [payer], [courier]) =
@@ -132,6 +133,7 @@ fn draw_before_reconciling(is_old: bool) -> Ending {
         while story.count("legs_posted_late") == 0 && story.world.now() < end {
             story.wait(Span::from_micros(100))?;
         }
+        late += story.count("legs_posted_late");
         if is_old {
             cut_off(&mut story);
             story.wait(SECOND)?;
@@ -149,15 +151,18 @@ fn draw_before_reconciling(is_old: bool) -> Ending {
         let reasons = [4, 3].map(|it| draw(&mut story, it));
         assert_eq!(reasons, [Some(Reason::Exceeded), None], "the refund does not count once");
     }
+    Ok(late)
+}
+
+/// The copy comes, as the next test shows. But the group prepares nothing for an owner that it awaits.
+#[test]
+fn a_late_note_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
+    assert_eq!(draw_before_reconciling(false)?, 0);
     Ok(())
 }
 
 #[test]
-fn a_late_note_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
-    draw_before_reconciling(false)
-}
-
-#[test]
 fn a_late_note_of_release_0_4_counts_once_although_its_group_has_yet_to_reconcile() -> Ending {
-    draw_before_reconciling(true)
+    assert!(draw_before_reconciling(true)? > 0, "no copy came after the write-off");
+    Ok(())
 }

@@ -25,12 +25,13 @@ fn run(nodes: u16, paused: &[NodeId]) -> Report {
     report
 }
 
+/// These are too few for long rounds, so each sends about 3,000 a second.
 #[test]
 fn a_nodes_packets_do_not_grow_with_the_cluster() {
     let [few, many] = [27, 54].map(|nodes| {
         run(nodes, &[]).servers.counters_per_s["packets_between_nodes"] / f64::from(nodes)
     });
-    assert!(many < 1.1 * few, "{few} and {many} a second");
+    assert!(many < 1.1 * few && many < 3_400.0, "{few} and {many} a second");
 }
 
 #[test]

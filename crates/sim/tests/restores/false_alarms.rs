@@ -138,6 +138,18 @@ fn a_pause_makes_no_replica_recover_whatever_the_masters_do() {
     }
 }
 
+/// The story above, with no wait for the masters.
+#[test]
+#[should_panic(expected = "the group waits")]
+fn known_bug_payments_stop_for_over_ten_seconds_once_all_masters_have_rebooted() {
+    assert_nothing_recovers(|story, it| {
+        story.then(Fault::Pause { node: it.follower, length: secs(3) });
+        story.wait(secs(2))?;
+        story.reboot_masters(0..5);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_reboot_of_another_machine_during_a_cut_makes_no_replica_recover() {
     let trouble = |story: &mut Story, it: Pair| {
@@ -235,7 +247,7 @@ fn a_restart_is_proved_although_all_masters_reboot_with_it() {
         story.step(secs(-1));
         story.wait(secs(5))?;
         story.restart_process(it.leader);
-        await_rebooted_masters(story)
+        Ok(())
     });
 }
 
