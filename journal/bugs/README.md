@@ -18,7 +18,10 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [denials](denials.md): why a lease cannot say that a transfer has no outcome.
 - [draws-starved](draws-starved.md): captures of one hold starved. †
 - [freezes-and-the-queue](freezes-and-the-queue.md): debits held off a freeze, and a change of terms stopped a merchant. †
+- [freeze-lifted-another](freeze-lifted-another.md): of two freezes at one moment, the later lifted the other.
+- [rider-in-an-idle-group](rider-in-an-idle-group.md): a debit rode on a stuck credit in an idle group.
 - [invalid-but-paid](invalid-but-paid.md): a capture was called invalid, and was paid.
+- [freed-payers-counted-as-legs](freed-payers-counted-as-legs.md): a capture of three legs had too many.
 - [last-draw-left-out](last-draw-left-out.md): `Draws` left out the row of the largest wallet and id.
 - [opening-miscounted](opening-miscounted.md): an opening said that its own wallets had existed before.
 - [pages-behind-a-stopped-group](pages-behind-a-stopped-group.md): a stopped group stopped healthy groups' feeds and statements. †
@@ -74,6 +77,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [leader-without-the-store](leader-without-the-store.md) †: a node that alone could not reach the archive's store kept the lead.
 - [wide-replacement](wide-replacement.md): the replacement of a wide hold ended every node.
 - [memory-was-not-counted](memory-was-not-counted.md): wide payouts and open holds ran nodes out of memory.
+- [another-program-filled-the-disk](another-program-filled-the-disk.md): a node exited when another program filled its disk.
 - [check-of-holds-took-the-lane](check-of-holds-took-the-lane.md): the check of four million reservations was paced by wallets alone.
 - [full-line-for-the-disk](full-line-for-the-disk.md): a flood of old ids made a lane refuse reads of the present.
 
@@ -107,6 +111,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [verify-passed-a-shortened-series](verify-passed-a-shortened-series.md): `verify` passed an older series that had lost its end.
 - [hosts-restored-different-times](hosts-restored-different-times.md) †: hosts that had restored different times formed one cluster.
 - [absence-proved-after-a-restore](absence-proved-after-a-restore.md): a receipt proved that a confirmed payment was absent.
+- [sealed-beside-a-rollback](sealed-beside-a-rollback.md): a seal vouched for a ledger whose groups disagreed.
 - [receipts-behind-a-changed-seal](receipts-behind-a-changed-seal.md): intact seals gave no receipts, and `verify` left out what was signed.
 - [backup-status-ignored-an-end](backup-status-ignored-an-end.md): `backup status` named a time that could not be restored.
 - [backup-unreadable-later-segment](backup-unreadable-later-segment.md): one unreadable segment blocked the restore of all earlier times.
@@ -114,6 +119,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [watermark-of-an-empty-partition](watermark-of-an-empty-partition.md): a partition without groups sent a watermark from the future.
 - [seals-of-old-restores-and-holds](seals-of-old-restores-and-holds.md): a receipt proved too much after an old restore, and too little of a hold.
 - [feed-waited-for-the-present](feed-waited-for-the-present.md): every page of the feed waited a round trip or two between regions.
+- [feed-without-its-last-watermark](feed-without-its-last-watermark.md): a feed that resumed from the highest id ended with no watermark.
 
 ## The references, and one machine's clock
 For the rules as they stand, see clock.md.
@@ -182,6 +188,7 @@ For the rules as they stand, see Joining.
 - [added-regions-founded-a-time](added-regions-founded-a-time.md): two added regions began a time of their own.
 - [offset-given-back-alone](offset-given-back-alone.md): a master gave a step back that its peers had not had.
 - [liar-among-sourceless-masters](liar-among-sourceless-masters.md): a two-faced liar parted three masters that had no sources.
+- [machine-put-back-before-a-region](machine-put-back-before-a-region.md): a machine that was put back to before a second region did not wait for that.
 - [masters-that-all-went-back](masters-that-all-went-back.md): two sleepers believed masters that had all gone back.
 - [regions-parted-unseen](regions-parted-unseen.md): regions whose sources parted unseen misordered transfers.
 
@@ -207,6 +214,10 @@ For the rules as they stand, see Joining.
 - [even-masters-drifted-apart](even-masters-drifted-apart.md): an even number of masters without sources drifted apart.
 - [stepping-source-blocked-a-restart](stepping-source-blocked-a-restart.md): one source that kept stepping blocked the restart of the time.
 - [two-witnesses-split-four-masters](two-witnesses-split-four-masters.md): two witnesses split four masters for good.
+- [split-founding](split-founding.md): new masters took two times.
+- [slew-kept-masters-waiting](slew-kept-masters-waiting.md): rebooted masters waited for as long as their sources slewed.
+- [region-long-without-sources](region-long-without-sources.md): regions that were long without sources waited for one that was down.
+- [round-trip-of-cover](round-trip-of-cover.md) †: a region that rebooted during a step kept a round trip of cover.
 - [settle-beside-a-dead-master](settle-beside-a-dead-master.md): `--settle` did nothing beside a dead master.
 - [masters-not-counted](masters-not-counted.md): payments stopped after faults that the cluster was said to survive.
 - [new-master-raised-the-quorum](new-master-raised-the-quorum.md): a master that could not serve yet raised the quorum.
@@ -367,6 +378,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [voided-hold-came-back](voided-hold-came-back.md) †: a lost hold came back after its void, and was captured.
 - [captures-lost-in-turn](captures-lost-in-turn.md) †: two write-offs let captures exceed their hold, and a returning disk let a resend pay twice.
 - [lost-ends-of-holds](lost-ends-of-holds.md): the lost end of a hold was counted wrongly, in two ways.
+- [audit-asked-to-correct-a-late-leg](audit-asked-to-correct-a-late-leg.md): the audit asked to correct a leg whose money was right.
 - [lost-draw-in-a-tie](lost-draw-in-a-tie.md): a lost refund was paid twice if a payment shared its timestamp.
 - [export-after-a-write-off](export-after-a-write-off.md): an export listed legs that were never posted.
 - [confirmed-before-the-review](confirmed-before-the-review.md): a lost leg of an old release was called confirmed for a time.
@@ -390,6 +402,10 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [no-node-left-to-call](no-node-left-to-call.md) †: a drain left new clients no node to call.
 - [drain-before-successors-listen](drain-before-successors-listen.md): a drain was refused while its successors were starting.
 - [two-drains-at-once](two-drains-at-once.md): two drains at once both passed their checks.
+- [unchecked-changes](unchecked-changes.md): changes that did not fit, or could not be taken back, were made.
+- [missed-settings](missed-settings.md) †: a node that missed a `set` went by the old value.
+- [moves-and-repairs-by-the-manual](moves-and-repairs-by-the-manual.md): four procedures of the manual failed.
+- [upgrade-after-a-drained-region](upgrade-after-a-drained-region.md): an upgrade after a region was drained stopped all payments.
 
 ## Commands that misled or refused
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.
@@ -438,6 +454,7 @@ For the rules as they stand, see [The operator's word](../../docs/replication.md
 - [set-moved-a-quorum](set-moved-a-quorum.md): one `set` of ports stopped all payments.
 - [node-never-ran-a-master-again](node-never-ran-a-master-again.md): a node whose master was moved never ran one again.
 - [whole-beside-outdated-masters](whole-beside-outdated-masters.md): `whole` passed while separate masters counted one that had gone.
+- [all-is-well](all-is-well.md) †: `status` and the console said that all was well.
 
 ## Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -541,6 +558,7 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [totals-for-every-audit](totals-for-every-audit.md): an auditor could run a node out of memory with audits of many currencies.
 - [file-for-every-caller](file-for-every-caller.md): an auditor could run a node out of memory by asking for a long cluster file.
 - [one-line-for-all-audits](one-line-for-all-audits.md): an auditor's flood could hold up an operator's audit.
+- [thousands-of-currencies](thousands-of-currencies.md): their audits held up a lane, and filled a node.
 - [clients-that-hung](clients-that-hung.md): clients hung, or gave up when they could have gone on.
 - [denied-but-done](denied-but-done.md): a client said "denied" of something that had happened.
 - [last-try-on-a-full-disk](last-try-on-a-full-disk.md): a refusal for a full disk sometimes ended as unknown.
@@ -566,6 +584,9 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [rejection-held-after-an-outage](rejection-held-after-an-outage.md): the Rust client held a rejection for twice the outage before it.
 - [answers-lost-over-http](answers-lost-over-http.md): answers over HTTP were missing, or read as unknown.
 - [refusals-that-were-not-told](refusals-that-were-not-told.md): two refusals were not told.
+- [old-addresses](old-addresses.md) †: clients kept a node's old address, or dropped the one that they were given.
+- [audit-given-up-at-work](audit-given-up-at-work.md): clients gave up an audit that was at work.
+- [expired-in-the-socket](expired-in-the-socket.md): a paused node started a request that had expired in its socket.
 
 ## Sinks
 - [kafka-late-commit](kafka-late-commit.md): a late commit lost or doubled events in Kafka.

@@ -49,6 +49,9 @@ pub struct ClusterFile {
     /// If it was fetched from a node, and is on no disk. The caller then has only this certificate, and a token.
     #[serde(skip)]
     pub authority_file: Option<PathBuf>,
+    /// The addresses at which it was asked for. They may be a load balancer's, and the only way in.
+    #[serde(skip)]
+    pub seeds: Vec<Address>,
     pub restored: Option<Restored>,
     #[serde(default)]
     pub settings: Settings,
@@ -98,6 +101,9 @@ pub struct Restored {
     /// How far the former cluster's time was ahead of the hosts' clocks. Seals need it.
     #[serde(default)]
     pub ahead_nanos: i64,
+    /// The latest time that the backup had. Seals need it too, since those clocks may have been wrong.
+    #[serde(default)]
+    pub reached: i64,
 }
 
 /// What a later piece of a long file may have.
@@ -156,6 +162,13 @@ pub enum Restores {
     Never,
     /// The host gives a machine a new generation ID each time that it does either.
     Signalled,
+}
+
+impl Settings {
+    /// `None` is never.
+    pub fn heal_after(&self) -> Option<Span> {
+        (self.heal_after_s > 0).then(|| Span::from_secs(self.heal_after_s.into()))
+    }
 }
 
 impl Default for Settings {

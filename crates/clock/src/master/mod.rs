@@ -142,6 +142,8 @@ pub struct Master {
     /// If it has lost its line, it may set its clock from then on.
     quiet_from: Monotonic,
     proposal: Option<Proposal>,
+    /// Those that led up to it. Whatever withdraws it withdraws them too.
+    earlier_proposals: Vec<Proposal>,
     /// Its peers' proposal to restart the time, while it can make none of its own.
     seconded: Option<Estimate>,
     wish: Option<Estimate>,
@@ -161,6 +163,8 @@ pub struct Master {
     faults: Faults,
     counts: Counts,
     revoked_askers: Vec<u32>,
+    /// Whoever asks with this key may revoke others.
+    pub operator_key_id: Option<u32>,
     unsaved_count: Option<reminders::Record>,
     /// The last records of the counts that go to the disk, by place.
     on_disk: std::collections::BTreeMap<usize, reminders::RecordBytes>,
@@ -209,6 +213,7 @@ impl Master {
             is_unsaved: false,
             quiet_from: if must_wait { now + QUIET } else { now },
             proposal: None,
+            earlier_proposals: Vec::new(),
             seconded: None,
             wish: None,
             floor_wished: None,
@@ -223,6 +228,7 @@ impl Master {
             faults: Faults::default(),
             counts: Counts::default(),
             revoked_askers: Vec::new(),
+            operator_key_id: None,
             unsaved_count: None,
             on_disk: Default::default(),
             due_on_disk: None,

@@ -332,6 +332,12 @@ pub enum Input<B> {
     },
     /// These tokens have been revoked. Their requests that have no stamp yet are refused.
     Revoked(Vec<TokenId>),
+    /// New values for those fields of the [`Config`].
+    Settings {
+        commit_wait: CommitWait,
+        heal_after: Option<Span>,
+        trusts_disks: bool,
+    },
     /// Every [`LogBatch`] up to this number is written.
     Persisted {
         batch: u64,
@@ -425,6 +431,8 @@ pub enum Safeguard {
     /// Without it two clocks and a lease are enough for a strong read, and a stamp to deny a wallet.
     ReadRound,
     Lease,
+    /// Without it a debit may ride on a credit that is stuck in an idle group.
+    FreshCredit,
     /// Without it a turn sums debits for every request that it has.
     Budget,
     Rejoin,

@@ -2,7 +2,8 @@
 
 use meridian_clock::{Fault, Lie};
 
-use super::stories::{Ending, begin_with};
+use super::masters::Smear;
+use super::stories::{Ending, begin_with, layout};
 use super::*;
 
 #[test]
@@ -84,17 +85,36 @@ fn a_liar_does_not_block_two_rebooted_masters_while_the_far_region_is_down() -> 
     Ok(())
 }
 
+/// The last master of the first region loses its source just after a step, and gets it back in the end.
+fn lose_a_source_after_a_step(regions: usize, settles: bool) -> Ending {
+    let mut run = begin_with(3, regions, true, None)?;
+    run.step_sources(0..3 * regions, millis(10));
+    run.run_for(secs(3))?;
+    run.masters.inject(2, Fault::LoseReference(millis(30)));
+    run.run_for(secs(20))?;
+    if settles {
+        run.settle();
+    }
+    run.run_for(secs(150))?;
+    assert!(run.offset().abs() < millis(1), "the offset stays at {}", run.offset());
+    run.masters.inject(2, Fault::Heal);
+    run.run_for(secs(5))?;
+    run.masters.stop(0);
+    run.run_for(secs(20))?;
+    run.assert_never_refused();
+    Ok(())
+}
+
+#[test]
+fn settling_gives_an_offset_back_beside_a_master_without_its_source() -> Ending {
+    [1, 2].into_iter().try_for_each(|regions| lose_a_source_after_a_step(regions, true))
+}
+
+/// It may come back on its old offset, and serve that together with a liar.
 #[test]
 #[should_panic(expected = "the offset stays")]
 fn known_bug_a_master_without_its_source_keeps_the_offset_of_two_others() {
-    let mut run = begin_with(3, 1, true, None).unwrap();
-    run.step_sources(0..3, millis(10));
-    run.run_for(secs(3)).unwrap();
-    run.masters.inject(2, Fault::LoseReference(millis(30)));
-    run.run_for(secs(20)).unwrap();
-    run.settle();
-    run.run_for(secs(150)).unwrap();
-    assert!(run.offset().abs() < millis(1), "the offset stays at {}", run.offset());
+    lose_a_source_after_a_step(1, false).unwrap();
 }
 
 /// Both sources hold true time, at opposite ends. Either master may be the liar, so a node must allow for all of both.
@@ -109,16 +129,123 @@ fn known_bug_two_wide_sources_that_barely_meet_give_no_time() {
     run.recover_within(secs(30)).unwrap();
 }
 
-/// Only the region that is down could say which steps its sources have taken meanwhile.
+/// The last region is down, and the others are a quorum. A step hides in their drift, and that region then returns.
 #[test]
-#[should_panic(expected = "it waits for the region that is down")]
-fn known_bug_a_region_that_was_long_without_its_sources_needs_another() {
-    let mut run = begin_with(3, 2, true, None).unwrap();
-    let returns = run.now() + secs(300);
-    run.masters.hosts[3..6].iter_mut().for_each(|it| it.source.lost_until = returns);
-    (0..3).for_each(|it| run.masters.stop(it));
-    run.run_for(secs(360)).unwrap();
-    assert!(run.read(NODES_PER_REGION).is_some(), "it waits for the region that is down");
+fn regions_that_were_long_without_their_sources_go_on_if_they_are_a_quorum() -> Ending {
+    for (regions, step) in [(2, 0), (2, -50), (3, 0), (3, 50)] {
+        let mut run = begin_with(3, regions, true, None)?;
+        let (last, returns) = (3 * (regions - 1), run.now() + secs(300));
+        run.masters.hosts[..last].iter_mut().for_each(|it| it.source.lost_until = returns);
+        (last..last + 3).for_each(|it| run.masters.stop(it));
+        let raw = run.masters.raw();
+        run.masters.hosts.iter_mut().for_each(|it| it.oscillator.set_drift(raw, 0));
+        run.run_for(secs(100))?;
+        run.step_sources(0..last + 3, millis(step));
+        run.run_for(secs(215))?;
+        assert!(run.read(0).is_some(), "of {regions} regions, one {}", run.stage(0));
+        (last..last + 3).for_each(|it| run.masters.start(it));
+        run.recover_within(secs(15))?;
+        run.run_for(secs(30))?;
+    }
+    Ok(())
+}
+
+/// A master that starts late changes the others' proposals, just as some of them have taken the earlier one.
+#[test]
+fn new_masters_whose_clocks_differ_take_one_time() -> Ending {
+    for (masters, has_sources, seed) in
+        [(4, false, 1_453), (6, false, 1_851), (6, false, 2_621), (4, true, 631), (4, true, 741)]
+    {
+        found_time(masters, has_sources, seed)?;
+    }
+    Ok(())
+}
+
+pub(super) fn found_time(masters: usize, has_sources: bool, seed: u64) -> Ending {
+    let mut dice = Dice::new(seed);
+    let lan_delay = dice.scaled(micros(5), micros(500));
+    let layout = Layout { liars: 1, lan_delay, ..layout(masters, 1, has_sources) };
+    let mut run = Run::new(layout, Dice::new(seed), Options::default());
+    run.is_true = false;
+    let apart = millis(dice.pick(&[5, 100, 600, 1_000]));
+    for host in 0..masters {
+        run.masters.stop(host);
+        let error = dice.scaled(micros(10), secs(1_000));
+        run.masters.hosts[host].system_clock_error = dice.either_way(error);
+        if has_sources {
+            run.step_sources(host..host + 1, dice.either_way(error));
+        }
+        run.queue.push(START + dice.up_to(apart), Event::Trouble(Trouble::Start { host }));
+    }
+    run.run_for(secs(3))?;
+    run.recover_within(millis(100)).map(drop)
+}
+
+/// Region 0 knows the other's time only within the round trip, and the other's offset does not explain it.
+fn reboot_during_a_step_beside_a_dead_master(masters: usize) -> Ending {
+    let mut run = begin_with(masters, 2, true, None)?;
+    run.masters.layout.wan_delay = millis(120);
+    run.run_for(secs(20))?;
+    run.step_sources(masters..2 * masters, secs(1));
+    run.run_for(secs(5))?;
+    run.masters.stop(0);
+    run.reboot(1..masters);
+    run.run_for(secs(15))?;
+    run.step_sources(0..masters, secs(1));
+    run.recover_within(secs(15))?;
+    run.run_for(secs(30))?;
+    assert!(run.widest_cover() < millis(20), "the covers stay {} wide", run.widest_cover());
+    Ok(())
+}
+
+#[test]
+fn a_region_that_reboots_during_a_step_does_not_allow_for_one_dead_master_of_four() -> Ending {
+    reboot_during_a_step_beside_a_dead_master(4)
+}
+
+/// That master may have taken the far time too, a round trip away, and serve it together with a liar.
+#[test]
+#[should_panic(expected = "time has not come back")]
+fn known_bug_a_region_that_reboots_during_a_step_allows_for_one_dead_master_of_three() {
+    reboot_during_a_step_beside_a_dead_master(3).unwrap();
+}
+
+/// They seem to step all the time.
+#[test]
+fn sources_that_slew_fast_do_not_keep_rebooted_masters_waiting() -> Ending {
+    for (regions, rebooted) in [(1, 0..3), (2, 0..6), (2, 3..6)] {
+        for ppm in [-500, 500] {
+            let mut run = begin_with(3, regions, true, None)?;
+            let smear = Smear { from: run.now(), length: secs(100), ppm };
+            for host in &mut run.masters.hosts {
+                host.source.reach = (millis(1), millis(1));
+                host.source.smears.push(smear);
+            }
+            run.run_for(secs(10))?;
+            run.reboot(rebooted.clone());
+            run.run_for(secs(15))?;
+            run.recover_within(millis(100))?;
+            run.run_for(secs(100))?;
+        }
+    }
+    Ok(())
+}
+
+/// The masters' covers must not hold what their sources said under the old offset.
+#[test]
+fn a_restart_with_a_new_offset_is_over_within_15_s() -> Ending {
+    for (regions, step_after) in [(1, 0), (1, 9), (3, 0), (3, 9)] {
+        let mut run = begin_with(3, regions, true, None)?;
+        run.reboot(0..3 * regions);
+        run.step_sources(0..3 * regions, secs(-60));
+        run.run_for(secs(step_after))?;
+        run.step_sources(0..3 * regions, secs(-1));
+        run.run_for(secs(15 - step_after))?;
+        assert!(run.offset() > secs(60), "{}", run.offset());
+        assert!(run.longest_wait() < millis(200), "{}", run.longest_wait());
+        run.run_for(secs(20))?;
+    }
+    Ok(())
 }
 
 #[test]
