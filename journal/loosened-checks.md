@@ -23,7 +23,7 @@ A verdict rests on reading unless its reason gives a measurement. The reader wen
 | effbb090: a late note's test runs 6 seeds, and can pass with no late posting. | **A defect. Mended.** | The old test judged only the first of 40 seeds that had one. Today none of 40 has one, by a later rule, and under 0.4.0's rules 14 do, four of them among the six. Both are now asserted. |
 | eba64c56: a test steps the sources where all masters lied. | **Loosened for no need. Put back.** | A step is absorbed by the masters, so the nodes' saved time went untested. Both forms now run, and pass. |
 | 2caf3dab: a slip went from 0.7 to 0.4 ms. | Gone. | b4a144db put it back. The rule and its unit test have since been replaced. Steps of 0.4 and 0.7 ms have stories. |
-| b1114c28: the test of a kill under a heavy load is satisfied by a pause. | **A defect.** | Both break the 250 ms, on node 0 only: 381 ms paused and 304 killed. Each needs a test of its own. |
+| b1114c28: the test of a kill under a heavy load is satisfied by a pause. | **A defect. Mended.** | Both broke the 250 ms, on node 0 only: 381 ms paused and 304 killed. Each now has a test of its own. |
 | 84d7a26e: `FORGETS_RESTARTS` was dropped from `restart.cases`. | The test was wrong. | With `TRUSTED` the model cannot miss that rule at any size. The masters whose ceiling is empty or at least the last time told are always a quorum. Following and restarting need a quorum of ceilings that are not empty, so one is high enough. The rule thus guards at most what the model leaves out, and no test shows that it is needed. |
 | 7811c115: the audit repeats a refused write-off. | The test was wrong. | It made two changes at once, and one is refused by design. Only that refusal is repeated, twice at most. |
 | f36037b6: the audit was run again at ordinary priority. | Not looser. | Seed and limits stayed. The first attempt's failures were [never traced](check-of-0.5.0.md#the-final-code), and the second does not explain them. |
@@ -38,7 +38,7 @@ A verdict rests on reading unless its reason gives a measurement. The reader wen
 | A smear's wait may be 76 ms, where its first limit was 70. | Not looser than a release. | The test is new, and 0.5.0 misordered that story. The limit is now derived: two ways of 30 ms and two covers of 8. |
 | A strong read at home may take 175% of a round trip, where its first limit was 125. | Not looser than a release. | The test is new. The wait for far regions makes 150 the least, and two round trips in turn would still fail it. |
 | Under hidden steps a transfer may wait 110 ms, where 0.5.0 kept under 80. | **The system.** | It waits 108 ms among three regions. That is the price of ordering regions by measurement. |
-| `such_steps_keep_order_while_the_regions_do_not_hear_each_other` expected the second region to refuse. Nobody had listed this. | The system. | In 0.5.0 both served. |
+| `such_steps_keep_order_while_the_regions_do_not_hear_each_other` expected the second region to refuse. Nobody had listed this. | The system. Mended. | In 0.5.0 both served, and both do again. The second is slower while it is cut off, and the oracle now orders its readings too. |
 | `restarting-together` is caught by a story, and not by the seeds. | The test was wrong. | That test looks only for a wrong order, and a region that is far off now counts as silent. So the mistake stops a region, and the story fails on that. |
 | Four planted mistakes, three models, their unit tests and one proof by two runs were deleted. | Gone. | Their rules are gone. The stories stay, and each misses another planted mistake. |
 | `cursors.rs` sets up one lane. | The test was wrong. | It imitates 0.3.0, which had no spare lanes. Its assertions are the same. |
@@ -51,3 +51,6 @@ A verdict rests on reading unless its reason gives a measurement. The reader wen
 | A known bug of a region without its sources got other shapes, and another lost its call of `settle`. | The tests were wrong. | The first left no quorum. The half with `settle` is now a passing test. |
 | Three tests of `missed_epochs.rs` and `resizing.rs` set their scene in another way. | Not looser. | The old ways now heal, or are refused. The assertions are the same. |
 | A rejection's story uses the limit on wide draws, and a late copy's runs without `FreshCredit`. | Not looser. | The old rejection is gone, and the new one is asserted. The safeguard would keep the second story from its subject. |
+| Three stories expected a region without a quorum to refuse, and now expect it to be slowed. | Stricter. | It must serve, and in order. Being slowed does not count as having recovered. The refusal keeps its story, with a longer cut. |
+| The masters' oracle excuses a jumped clock for as long as its node is paused. | The test was wrong. | The excuse ends once the samples from before the jump are gone, and a paused node replaces none. |
+| `a_bound_that_ages_too_slowly…` ages its naive bounds from before the outage. | The test was wrong. | Later agreements are already aged by the real rule. Its assertions are the same. |
