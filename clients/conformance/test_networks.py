@@ -157,3 +157,36 @@ def test_a_client_follows_a_node_to_its_new_address(
             with contextlib.suppress(OSError):
                 each.shutdown(socket.SHUT_RDWR)
         assert client.ask("lookup", 1, 9) == ["nothing"]
+
+
+def test_a_client_leaves_a_node_behind_its_balancer_that_has_stopped_serving(
+    name: str, tmp_path: Path, listen: Callable[[], socket.socket]
+) -> None:
+    """Each connection that has carried a request is then taken to end at a node that is cut off."""
+    used: set[str] = set()
+    cut_off: set[str] = set()
+    refusal = {"refused": {"reason": "REASON_NO_WITNESS"}}
+
+    def closed(address: str) -> str:
+        with listen() as listener:
+            return address_of(listener)
+
+    def routes(request: Any, context: ServicerContext) -> Any:
+        used.add(context.peer())
+        return ledger.RoutesReply(members=members_of(tmp_path), sick=context.peer() in cut_off)
+
+    def exchange(batches: Iterator[Any], context: ServicerContext) -> Iterator[Any]:
+        context.send_initial_metadata(())
+        used.add(context.peer())
+        for tags in (batch.transfers.tags for batch in batches):
+            if context.peer() in cut_off:
+                yield ledger.Answers(failed=[{"tags": tags, "failure": refusal}], sick=True)
+            else:
+                yield ledger.Answers(confirmed={"tags": tags, "timestamps": [NOW] * len(tags)})
+
+    methods = {"Routes": routes, "Exchange": exchange}
+    with client_of_stand_in(name, tmp_path, timeout_ms=20_000, members=closed, **methods) as client:
+        for number in range(3):
+            assert client.ask("transfer", number, "1:-5", "2:5") == [f"confirmed {NOW}"]
+            time.sleep(1)
+            cut_off.update(used)

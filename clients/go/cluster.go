@@ -89,6 +89,7 @@ func (c *cluster) follow(members *pb.Members) {
 				added, c.seeds = c.seeds[at], slices.Concat(c.seeds[:at], c.seeds[at+1:])
 				c.given[added] = true
 			}
+			added.isMember.Store(true)
 			c.nodes, c.regions[added] = append(c.nodes, added), member.Region
 		}
 		if n := c.nodes[i]; n.address() != member.Address {

@@ -22,7 +22,9 @@ const (
 	// pollGap is short enough for an idle client to hear of a new node before the last old one is stopped.
 	pollGap       = 5 * time.Second
 	connectingMax = 10 * time.Second
-	roundTripMax  = 500 * time.Millisecond
+	// seedStay keeps a younger link, since the failure may be of the one before it.
+	seedStay     = 500 * time.Millisecond
+	roundTripMax = 500 * time.Millisecond
 )
 
 // An instant is a time on the monotonic clock that goroutines share.
@@ -36,10 +38,11 @@ func (i *instant) age() time.Duration { return time.Since(start) - time.Duration
 
 // A node connects when it is first needed.
 type node struct {
-	at                    atomic.Pointer[string]
-	shunnedUntil, heardAt instant
-	transfers, reads      queue
-	room                  room
+	at                              atomic.Pointer[string]
+	shunnedUntil, heardAt, linkedAt instant
+	isMember, wantsNewLink          atomic.Bool
+	transfers, reads                queue
+	room                            room
 
 	mu   sync.Mutex
 	link *link
@@ -103,6 +106,14 @@ type greeting struct {
 
 func (n *node) shun(span time.Duration) { n.shunnedUntil.set(span) }
 
+// blame also replaces a seed's link. That may be a balancer, which would give a new one to another node.
+func (n *node) blame(span time.Duration) {
+	n.shun(span)
+	if !n.isMember.Load() && n.linkedAt.age() > seedStay {
+		n.wantsNewLink.Store(true)
+	}
+}
+
 func (n *node) isShunned() bool { return n.shunnedUntil.age() < 0 }
 
 // ledger may be used once the node has been reached.
@@ -136,6 +147,8 @@ func (c *Client) relink(n *node) error {
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
+	n.linkedAt.set(0)
+	n.wantsNewLink.Store(false)
 	n.link = &link{address: address, conn: conn, close: cancel}
 	return nil
 }
@@ -164,7 +177,7 @@ func (c *Client) greet(n *node) *greeting {
 	if n.greeting != nil {
 		select {
 		case <-n.greeting.ended:
-			if n.greeting.failed == nil && n.link.conn.GetState() == connectivity.Ready {
+			if n.greeting.failed == nil && !n.wantsNewLink.Load() && n.link.conn.GetState() == connectivity.Ready {
 				return nil
 			}
 		default:
@@ -172,7 +185,7 @@ func (c *Client) greet(n *node) *greeting {
 		}
 	}
 	g := &greeting{ended: make(chan struct{})}
-	if n.greeting == nil || n.link.address != n.address() {
+	if n.greeting == nil || n.wantsNewLink.Load() || n.link.address != n.address() {
 		if err := c.relink(n); err != nil {
 			g.failed = unsent(n.failed(err, nil))
 			close(g.ended)

@@ -93,7 +93,7 @@ func (t *tries) failed(n *node, f *failure) time.Duration {
 		t.tried = nil
 	}
 	if f.shun > 0 {
-		n.shun(f.shun)
+		n.blame(f.shun)
 	}
 	if n.isShunned() && f.retryAfter == 0 && t.failures <= freeMoves {
 		return 0

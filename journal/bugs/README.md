@@ -586,6 +586,7 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [refusals-that-were-not-told](refusals-that-were-not-told.md): two refusals were not told.
 - [old-addresses](old-addresses.md) †: clients kept a node's old address, or dropped the one that they were given.
 - [audit-given-up-at-work](audit-given-up-at-work.md): clients gave up an audit that was at work.
+- [stuck-behind-a-balancer](stuck-behind-a-balancer.md): a client stayed on a node behind its balancer that had stopped serving.
 - [expired-in-the-socket](expired-in-the-socket.md): a paused node started a request that had expired in its socket.
 
 ## Sinks

@@ -2063,7 +2063,7 @@ type Members struct {
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Rises with each change to the nodes.
 	Epoch uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// These three never change. docs/api.md says how they give a wallet's group.
+	// These three never change. docs/writing-a-client.md says how they give a wallet's group.
 	Regions uint32 `protobuf:"varint,3,opt,name=regions,proto3" json:"regions,omitempty"`
 	Shards  uint32 `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
 	Groups  uint32 `protobuf:"varint,5,opt,name=groups,proto3" json:"groups,omitempty"`

@@ -17,6 +17,8 @@ const ROUTES_GAP_MS = 500;
 const REDIAL_GAP_MS = 100;
 const CONNECTING_MS_MAX = 10_000;
 const ROUND_TRIP_MS_MAX = 500;
+/** A younger connection is kept, since the failure may be of the one before it. */
+const SEED_STAY_MS = 500;
 
 /** It connects when it is first needed. */
 export class Node implements Peer {
@@ -30,6 +32,7 @@ export class Node implements Peer {
   #greeting: Promise<Miss | undefined> | undefined;
   #shunnedUntil = 0;
   #heardAt = 0;
+  #greetedAt = 0;
   #roundTripMs = 0;
   /** The calls that another node could take over. */
   readonly #watched = new Set<Call>();
@@ -52,6 +55,13 @@ export class Node implements Peer {
 
   shun(ms: number): void {
     this.#shunnedUntil = performance.now() + ms;
+  }
+
+  /** A seed may be a balancer, which would give a new connection to another node. */
+  blame(ms: number): void {
+    this.shun(ms);
+    const hasStayed = performance.now() - this.#greetedAt > SEED_STAY_MS;
+    if (this.region === undefined && this.isReached && hasStayed) this.#dropLink();
   }
 
   heard(isSick: boolean): void {
@@ -85,6 +95,7 @@ export class Node implements Peer {
     }
     const miss = await this.askRoutes(CONNECTING_MS_MAX);
     const took = performance.now() - began;
+    this.#greetedAt = began + took;
     // Connecting takes about three round trips.
     [this.#roundTripMs, this.#isGreeted] = [Math.min(took / 3, ROUND_TRIP_MS_MAX), !miss];
     if (took >= CONNECTING_MS_MAX / 2 && miss) this.#dropLink();

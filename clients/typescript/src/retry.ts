@@ -86,7 +86,7 @@ export class Tries {
     this.last = miss;
     // Another node would only pass the work on to the one that has no room.
     this.tried = miss.retryAfterMs && !miss.isOverLimit ? [] : [...this.tried, node];
-    if (miss.shunMs) node.shun(miss.shunMs);
+    if (miss.shunMs) node.blame(miss.shunMs);
     return node.isShunned && !miss.retryAfterMs && this.failures <= FREE_MOVES ? 0 : this.backoffMs();
   }
 

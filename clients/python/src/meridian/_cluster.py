@@ -12,6 +12,8 @@ from meridian.v1 import ledger_pb2 as ledger
 _WORD = (1 << 64) - 1
 _TRIES_IN_REGION = 2
 _TRIES_BEFORE_SEED = 2
+_SEED_STAY = 0.5
+"""A younger connection is kept, since the failure may be of the one before it."""
 
 
 @dataclass(eq=False)
@@ -23,6 +25,8 @@ class Node:
     overloaded_until: float = 0.0
     is_sick: bool = False
     """By its last routes."""
+    connected_at: float = 0.0
+    wants_new_link: bool = False
     first: str = field(init=False)
     told: str = field(init=False)
     """Where the newest list of members has it."""
@@ -33,6 +37,12 @@ class Node:
     def try_other_address(self) -> None:
         """After a failure to connect. Its first address may be a way in that only we have."""
         self.address = self.told if self.address == self.first else self.first
+
+    def blame(self, seconds: float) -> None:
+        """A seed may be a balancer, which would give a new connection to another node."""
+        self.shun(seconds)
+        if self.region is None and time.monotonic() - self.connected_at > _SEED_STAY:
+            self.wants_new_link = True
 
     def shun(self, seconds: float) -> None:
         self.shunned_until = time.monotonic() + seconds

@@ -61,7 +61,8 @@ class Links:
             link.connection.retire()
 
     def is_ready(self, node: Node) -> bool:
-        return node in self._links and self._links[node].connection.takes_calls
+        link = self._links.get(node)
+        return link is not None and link.connection.takes_calls and not node.wants_new_link
 
     async def reach(self, node: Node, tries: Tries) -> None:
         """Waits until the node is known to answer, so that a dead one leaves no doubt."""
@@ -112,7 +113,9 @@ class Links:
                 connection.retire()
             if not link:
                 node.try_other_address()
-        self._links[node] = link
+        if old := self._links.get(node):
+            old.connection.retire()
+        self._links[node], node.connected_at, node.wants_new_link = link, time.monotonic(), False
         return link
 
     async def _ask_routes(self, node: Node, connection: Connection) -> None:

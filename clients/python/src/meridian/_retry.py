@@ -193,7 +193,7 @@ class Tries:
         self.failures += 1
         now = time.monotonic()
         if failed.shun:
-            node.shun(failed.shun)
+            node.blame(failed.shun)
         # Another node would only pass the work on to the one that has no room.
         stays = failed.retry_after and not failed.is_over_limit
         self._tried = () if stays else (*self._tried, node)

@@ -376,10 +376,10 @@ impl Client {
     /// a lost answer.
     fn forget_if_broken(&self, node: NodeId, cause: &Cause) {
         // If it is locked, another call is already making a new one.
-        if matches!(cause, Cause::Connection(_) | Cause::NoAnswer)
-            && let Ok(mut held) = self.peer(node).connection.try_lock()
-        {
-            *held = None;
+        if let Ok(mut held) = self.peer(node).connection.try_lock() {
+            let is_broken = matches!(cause, Cause::Connection(_) | Cause::NoAnswer);
+            // A balancer would give a new one to another node.
+            held.take_if(|it| is_broken || !it.is_direct && cause.blames_node());
         }
     }
 }

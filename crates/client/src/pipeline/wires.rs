@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_api::pb;
-use meridian_model::NodeId;
+use meridian_model::{Failure, NodeId};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinHandle;
 use tokio_stream::wrappers::ReceiverStream;
@@ -12,7 +12,7 @@ use tonic::Code;
 
 use super::dispatch::{Event, Wires};
 use crate::Cause;
-use crate::dial::{Dialer, Ledger};
+use crate::dial::{Connection, Dialer, Ledger};
 
 /// Batches waiting for one socket. Items beyond them stay with the dispatcher, surely unsent.
 const BATCHES_MAX: usize = 8;
@@ -128,6 +128,11 @@ struct Carrier {
 
 enum Never {}
 
+/// Such a node may be behind a balancer, which would give a new connection to another.
+fn blames_its_node(failed: &pb::FailedItems) -> bool {
+    failed.failure.as_ref().is_some_and(|it| Cause::Node(Failure::from(it)).blames_node())
+}
+
 impl Carrier {
     async fn report(&self, event: Event) {
         // The receiver goes only when the pipeline has ended.
@@ -148,13 +153,18 @@ impl Carrier {
             cause => Event::Broke(cause),
         };
         let connection = self.dialer.connect_or_use_seed(self.node).await;
-        let mut ledger = connection.map_err(Event::Broke)?.ledger;
+        let Connection { mut ledger, is_direct, .. } = connection.map_err(Event::Broke)?;
         let stream = ledger.exchange(ReceiverStream::new(outgoing)).await;
         let mut answers = stream.map_err(failed)?.into_inner();
         self.report(Event::Opened).await;
         let relay = async {
             while let Some(answers) = answers.message().await.map_err(failed)? {
+                let is_blamed = !is_direct && answers.failed.iter().any(blames_its_node);
                 self.report(Event::Answers(Box::new(answers))).await;
+                if is_blamed {
+                    let why = format!("{label}: the node behind the given address does not serve");
+                    return Err(Event::Broke(Cause::Connection(why.into())));
+                }
             }
             let why = format!("{label}: the node closed the stream");
             Err(Event::Broke(Cause::Connection(why.into())))

@@ -175,6 +175,7 @@ final class Links {
         CONNECTING_MAX,
         failure -> {
           node.isAnswering = failure == null;
+          node.connectedAt = System.nanoTime();
           // Connecting takes about three round trips.
           node.roundTripNanos = Math.min((System.nanoTime() - began) / 3, ROUND_TRIP_MAX);
           var greeters = List.copyOf(node.greeters);

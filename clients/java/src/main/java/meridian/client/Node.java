@@ -13,6 +13,9 @@ import java.util.function.Consumer;
 
 /** What is known of one node. Only the client's own thread touches it, but for one field. */
 final class Node {
+  /** A younger connection is kept, since the failure may be of the one before it. */
+  private static final long SEED_STAY = 500_000_000;
+
   /** The next channel goes there. */
   String address;
 
@@ -36,6 +39,7 @@ final class Node {
   /** The transport's threads set this too. */
   volatile long heardAt = System.nanoTime();
 
+  long connectedAt;
   long roundTripNanos;
   private long shunnedUntil = System.nanoTime();
 
@@ -62,6 +66,12 @@ final class Node {
 
   void shun(long nanos) {
     shunnedUntil = System.nanoTime() + nanos;
+  }
+
+  /** A seed may be a balancer, which would give a new connection to another node. */
+  void blame(long nanos) {
+    shun(nanos);
+    isAnswering &= region >= 0 || System.nanoTime() - connectedAt < SEED_STAY;
   }
 
   boolean isShunned() {

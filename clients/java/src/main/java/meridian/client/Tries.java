@@ -63,7 +63,7 @@ final class Tries {
     last = failure;
     tried.add(node);
     if (failure.shunNanos() > 0) {
-      node.shun(failure.shunNanos());
+      node.blame(failure.shunNanos());
     }
     if (failure.retryAfterNanos() > 0 && !failure.isOverLimit()) {
       // Another node would only pass the work on to the one that has no room.
