@@ -15,8 +15,6 @@ This page has the rest. Most of it comes from reading the code or from one run, 
 - Groups were twice held for over 80 s after a dead node was replaced and a process restarted, amid a holdover and a small step. It was not traced, and 79 runs of a later commit did not show it.
 - After an epoch is made by hand on one node only, another that restarts stayed out for over 20 s, and blamed its clock.
 - A voter that was dropped while a cluster file cannot spread may stay out.
-- A client behind a load balancer may keep its connection to a revoked node.
-- A paused successor may make `drain` wait two minutes, whatever its timeout.
 - `chaos --seed 31` missed 442 requests, and one run of the archive 226,558 on an overloaded host. Transfers once waited 9 s beside a damaged archive, and a read got no answer as disks filled. None was traced.
 - With thousands of currencies, audits that wait [keep the totals of their scans](bugs/one-line-for-all-audits.md), which count against no limit. A lane also adds up a page in time that grows with the square of its currencies.
 - Checking a cluster file takes time in proportion to its nodes times its pins. A long file is hashed for each `Status` and `GetClusterFile`, on a thread that may carry payments.

@@ -265,12 +265,26 @@ impl Survey<'_> {
         self.nodes.iter().flatten().any(|it| it.serving)
     }
 
+    /// Whether most voters follow a leader whose node does not answer us, as when its certificate has expired.
+    fn is_led_out_of_reach(&self, group: GroupId) -> bool {
+        let followers = || {
+            let replicas = self.replicas(group).map(|it| it.1);
+            replicas.filter(|it| it.role() == Role::Follower && !it.stalled && !it.disputed)
+        };
+        followers().any(|one| {
+            let alike = followers().filter(|it| (it.term, it.leader) == (one.term, one.leader));
+            one.leader.is_some_and(|it| self.nodes.get(it as usize).is_some_and(Result::is_err))
+                && self.cluster.quorums().is_quorum(alike.count(), one.voters.len())
+        })
+    }
+
     /// Those that take no transfers, for whatever reason.
     pub fn stopped_groups(&self) -> Vec<GroupId> {
         let is_read_only = |group| self.leader(group).is_some_and(|it| it.1.is_read_only());
         let is_any_serving = self.is_any_serving();
         let is_stopped = |&group: &GroupId| {
-            !is_any_serving || !self.group_reached(group, Goal::Led) || is_read_only(group)
+            let is_led = self.group_reached(group, Goal::Led) || self.is_led_out_of_reach(group);
+            !is_any_serving || !is_led || is_read_only(group)
         };
         (0..self.cluster.groups).filter(is_stopped).collect()
     }

@@ -184,7 +184,8 @@ impl Follow {
     }
 
     pub fn carry_out(&self, canvass: &Canvass, change: Change) -> Result<()> {
-        let later = wait_for_successors(canvass, &change)?;
+        let patience = Duration::from_secs(self.timeout_s.into());
+        let later = wait_for_successors(canvass, &change, patience)?;
         let canvass = later.as_ref().unwrap_or(canvass);
         let quorum = if self.without_majority { Quorum::ThoseThatAnswer } else { Quorum::Majority };
         let (mut cluster, missed) = canvass.publish_by(&change, quorum)?;
@@ -213,7 +214,6 @@ impl Follow {
             }
         }
         if !self.no_wait {
-            let patience = Duration::from_secs(self.timeout_s.into());
             Surveyor::new(&cluster)?
                 .wait_for(Goal::Settled, patience, progress())
                 .context("the move goes on; follow it with `meridian status --wait settled`")?;

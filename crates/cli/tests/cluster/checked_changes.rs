@@ -71,3 +71,30 @@ fn the_floor_of_the_time_is_not_raised_beside_a_dead_master() {
     set(3_600).fails(1, "would wait for the time masters of node2");
     cluster.run("set time_floor_s=1000").succeeds();
 }
+
+#[test]
+fn a_drain_waits_for_paused_successors_no_longer_than_its_timeout() {
+    let mut cluster = Cluster::start_with(&crate::hosts::layout(1));
+    cluster.run("add-node --count 3 --no-wait").succeeds();
+    cluster.fleet.reload().unwrap();
+    (3..6).for_each(|it| cluster.fleet.pause(&format!("node{it}")).unwrap());
+    let began = std::time::Instant::now();
+    cluster
+        .run("drain node0 node1 node2 --timeout-s 1")
+        .fails(1, "start node3, node4, node5 first");
+    assert!(began.elapsed() < meridian_fleet::PATIENCE);
+}
+
+/// docs/promises.md has clocks serve while most of a region's masters are well.
+#[test]
+#[should_panic(expected = "most masters are well")]
+fn known_bug_four_masters_of_seven_give_no_time() {
+    let serves = {
+        let mut cluster = Cluster::start_with(&LocalLayout { masters: 7, lanes: 1, ..small() });
+        (4..7).for_each(|it| cluster.fleet.kill(&format!("master{it}")).unwrap());
+        // Longer than a node's samples last.
+        std::thread::sleep(std::time::Duration::from_secs(12));
+        cluster.run("now --timeout 5s").0.status.success()
+    };
+    assert!(serves, "most masters are well");
+}

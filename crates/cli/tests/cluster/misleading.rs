@@ -235,3 +235,17 @@ fn status_says_that_a_nodes_file_has_another_shape() {
         said.contains("The cluster file of node2 gives the cluster `regions = 1, shards = 15")
     });
 }
+
+#[test]
+fn shards_are_not_called_stopped_because_status_cannot_reach_their_leader() {
+    let mut hosts = crate::hosts::Hosts::start(&crate::hosts::layout(3));
+    hosts.wait_for(Goal::Settled);
+    let mut file = hosts.file(crate::hosts::OPERATOR);
+    file.nodes[0].api.host = "127.2.0.99".into();
+    hosts.give("far", &file);
+    let said = hosts.run("far", "status").succeeds();
+    assert!(said.contains("node0 does not answer"), "{said}");
+    hosts.power_off("node1");
+    hosts.power_off("node0");
+    hosts.run("far", "status").fails(1, "12 shards cannot commit");
+}

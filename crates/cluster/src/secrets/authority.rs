@@ -84,9 +84,13 @@ impl Secrets {
 
     /// When the first of a node's chain and its authority expires, in seconds since 1970.
     pub(super) fn expiry(&self, chain: &[CertificateDer]) -> Result<Option<i64>> {
-        let issuer = self.certificates("ca.pem")?.into_iter().find(|it| is_issued_by(chain, it));
-        let parsed = chain.iter().chain(&issuer).flat_map(|it| parse_x509_certificate(it));
-        Ok(parsed.map(|it| it.1.validity().not_after.timestamp()).min())
+        let end = |it: &CertificateDer| {
+            Some(parse_x509_certificate(it).ok()?.1.validity().not_after.timestamp())
+        };
+        let authorities = self.certificates("ca.pem")?;
+        // One that was renewed with the same key may be listed twice.
+        let issuer = authorities.iter().filter(|it| is_issued_by(chain, it)).filter_map(end).max();
+        Ok(chain.iter().filter_map(end).chain(issuer).min())
     }
 }
 
@@ -108,7 +112,10 @@ fn keys_expire_with_the_first_of_the_certificate_and_its_authority() {
         };
         let (mut params, key) = (until(authority), generate_key().unwrap());
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        secrets.write("ca.pem", &params.self_signed(&key).unwrap().pem()).unwrap();
+        let mut earlier = params.clone();
+        earlier.not_after = rcgen::date_time_ymd(2090, 1, 1);
+        let both = [&earlier, &params].map(|it| it.self_signed(&key).unwrap().pem());
+        secrets.write("ca.pem", &both.concat()).unwrap();
         let (issuer, key) = (Issuer::new(params, key), generate_key().unwrap());
         secrets.write("node0.crt", &until(own).signed_by(&key, &issuer).unwrap().pem()).unwrap();
         secrets.write("node0.key", &key.serialize_pem()).unwrap();

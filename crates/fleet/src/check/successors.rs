@@ -8,12 +8,16 @@ use meridian_model::NodeId;
 
 use crate::{Canvass, PATIENCE, running};
 
-/// For a node to answer that may just have been started on another host. One whose process is seen gets [`PATIENCE`].
+/// For a node to answer that may just have been started on another host. One whose process is seen gets up to [`PATIENCE`].
 const START_WAIT: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// Gives nodes that are starting the time to answer, if the change needs them. If it had to ask again, it returns the last canvass.
-pub fn wait_for_successors(first: &Canvass, change: &Change) -> Result<Option<Canvass>> {
+pub fn wait_for_successors(
+    first: &Canvass,
+    change: &Change,
+    patience: Duration,
+) -> Result<Option<Canvass>> {
     let (began, mut later) = (Instant::now(), None);
     loop {
         let canvass = later.as_ref().unwrap_or(first);
@@ -21,7 +25,9 @@ pub fn wait_for_successors(first: &Canvass, change: &Change) -> Result<Option<Ca
         let Some(want) = Want::of(canvass, base, &base.with(change)?) else { return Ok(later) };
         let processes = running(&base.path);
         let is_starting = want.nodes.iter().any(|&it| processes.contains_key(name(base, it)));
-        if began.elapsed() >= if is_starting { PATIENCE } else { START_WAIT } {
+        if began.elapsed()
+            >= if is_starting { patience.clamp(START_WAIT, PATIENCE) } else { START_WAIT }
+        {
             bail!(want.refusal(canvass, base)?);
         }
         if later.is_none() {
