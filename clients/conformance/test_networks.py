@@ -160,7 +160,7 @@ def test_a_client_follows_a_node_to_its_new_address(
 
 
 def test_a_client_leaves_a_node_behind_its_balancer_that_has_stopped_serving(
-    name: str, tmp_path: Path, listen: Callable[[], socket.socket]
+    name: str, tmp_path: Path
 ) -> None:
     """Each connection that has carried a request is then taken to end at a node that is cut off."""
     used: set[str] = set()
@@ -168,8 +168,7 @@ def test_a_client_leaves_a_node_behind_its_balancer_that_has_stopped_serving(
     refusal = {"refused": {"reason": "REASON_NO_WITNESS"}}
 
     def closed(address: str) -> str:
-        with listen() as listener:
-            return address_of(listener)
+        return address.replace("127.0.0.1", "127.2.0.99")
 
     def routes(request: Any, context: ServicerContext) -> Any:
         used.add(context.peer())
@@ -186,7 +185,7 @@ def test_a_client_leaves_a_node_behind_its_balancer_that_has_stopped_serving(
 
     methods = {"Routes": routes, "Exchange": exchange}
     with client_of_stand_in(name, tmp_path, timeout_ms=20_000, members=closed, **methods) as client:
-        for number in range(3):
+        for number in 1, 2, 3:
             assert client.ask("transfer", number, "1:-5", "2:5") == [f"confirmed {NOW}"]
             time.sleep(1)
             cut_off.update(used)
