@@ -4,7 +4,7 @@ Each entry has a problem, the options that were tried, their figures and the wro
 Entries tell how things stood when they were written. [`docs/`](../docs) tells how they stand now.
 Every reviewer or outsider that an entry mentions was a language model that had not written the code.
 
-[`bugs/`](bugs/README.md) has an entry for each single bug. [open-faults](open-faults.md) lists what is suspected or unproved, and [going-back](going-back.md) says why some of this work was once set aside.
+[`bugs/`](bugs/README.md) has an entry for each single bug. [open-faults](open-faults.md) lists what is suspected or unproved, and [going-back](going-back.md) says why some of this work was once set aside. [loosened-checks](loosened-checks.md) has a second reader's verdict on each check that was loosened.
 
 ## Twenty decisions to read first
 
@@ -113,6 +113,8 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [time-without-history](time-without-history.md): time without a history of steps.
 - [placing-the-masters](placing-the-masters.md): the masters as a quorum like a group's.
 - [waiting-for-far-clocks](waiting-for-far-clocks.md): order between regions by measured clocks. It replaces the history of steps.
+- [without-a-quorum-of-regions](without-a-quorum-of-regions.md): a region that hears too few others goes on, ever later, and why that must end.
+- [stops-of-the-time](stops-of-the-time.md): waits and errors of the masters that stay, with the runs that look alike.
 
 **Replication and recovery**
 - [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
@@ -189,6 +191,7 @@ Every reviewer or outsider that an entry mentions was a language model that had 
 - [packets-across-regions](packets-across-regions.md): gaps on every link, longer rounds, and when groups propose.
 - [admission-by-cost](admission-by-cost.md): what each kind of request costs, strain for each leader, and tokens that share a thread by time.
 - [starved-nodes](starved-nodes.md): telling what others take from a node from what its own work costs it.
+- [beside-a-stopped-group](beside-a-stopped-group.md): what a stopped group must cost the others, and what it cost them needlessly.
 
 **The cluster**
 - [placement](placement.md): where groups live, with no coordinator.

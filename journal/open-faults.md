@@ -16,9 +16,8 @@ This page has the rest. Most of it comes from reading the code or from one run, 
 - After an epoch is made by hand on one node only, another that restarts stayed out for over 20 s, and blamed its clock.
 - A voter that was dropped while a cluster file cannot spread may stay out.
 - `chaos --seed 31` missed 442 requests, and one run of the archive 226,558 on an overloaded host. Transfers once waited 9 s beside a damaged archive, and a read got no answer as disks filled. None was traced.
-- With thousands of currencies, audits that wait [keep the totals of their scans](bugs/one-line-for-all-audits.md), which count against no limit. A lane also adds up a page in time that grows with the square of its currencies.
 - Checking a cluster file takes time in proportion to its nodes times its pins. A long file is hashed for each `Status` and `GetClusterFile`, on a thread that may carry payments.
-- A lane asks for the free room on its disk itself, which could block on a network file system that hangs. Another program can [fill the disk faster than a node looks](disks-that-fill.md#what-is-left).
+- A lane asks for the free room on its disk itself, which could block on a network file system that hangs.
 - Seconds after a starved leader has lost its group, a node can still [refuse a lone request](bugs/ever-later-leader.md) for a `slow_leader`.
 - After a loss of hours in a large ledger, a group [stays read-only for minutes](half-applied.md#what-is-left) while it finds its half-applied transfers.
 - A hot payee near its limit is [slow to recover](commit-by-the-batch.md#what-is-left), and a hot group [never leaves a slow machine](health.md#not-solved) that it fills by itself.
@@ -27,7 +26,6 @@ This page has the rest. Most of it comes from reading the code or from one run, 
 
 ## Could mislead an operator
 - Among four nodes or more, one retransmission and then a brief stall of three links can [put a healthy node on probation](bugs/stalls-taken-for-a-pause.md), by reading.
-- `audit --transfers` asks for a correcting transfer even for a late leg whose money is right.
 
 ## Tried again, and not seen
 | what was reported | what was tried |
@@ -38,9 +36,8 @@ This page has the rest. Most of it comes from reading the code or from one run, 
 | A node refuses most requests for a group with two disks at over 400 ms. | At 500 ms, twelve transfers in turn were all confirmed. |
 
 ## Checks that are missing or weak
-- `restart.pml` finds no fault with `FORGETS_RESTARTS` among five trusted masters, at the size that it can explore. So that rule rests on [argument](trusted-masters.md) alone.
+- `restart.pml` finds no fault with `FORGETS_RESTARTS` among five trusted masters, and [cannot at any size](loosened-checks.md). So that rule rests on [argument](trusted-masters.md) alone.
 - In the test of a few starved payers, seed 9 serves 59% of the merchant's reads, and the listed bug does not explain it.
-- The known bug of a kill under a heavy load is satisfied by a pause too, so it may never come to its kill.
 - The simulator's books are mostly too small to have parts, so few seeds crash or rot beside them.
 - No master has followed a real PTP device.
 - `bench` excuses every unknown hold or transfer, even after its original was confirmed. No seed loses an archived object for good.

@@ -259,7 +259,7 @@ The misses came in two bursts: 886 in seconds 286 and 287, and 26.6M from 334 to
 Neither the failover nor the later hand-back of the groups missed a request, as both did before.
 
 **What stands in the way.**
-1. **A stalled disk beside a lost region** stops that node's groups, which have no third voter left. But they are a sixth of all, and up to 70% of the requests were missed. `shed_for_delay` reached 2.9M a second. We did not trace why, nor whether the merchant's group was among them. The misses also began two seconds before the disk's first waits.
+1. **A stalled disk beside a lost region** stops that node's groups, which have no third voter left. But they are a sixth of all, and up to 70% of the requests were missed. `shed_for_delay` reached 2.9M a second. We did not trace why, nor whether the merchant's group was among them. The misses also began two seconds before the disk's first waits. [It was traced later](beside-a-stopped-group.md).
 2. **The code saves only 8% of the CPU at 108 groups.** The rest of the gain is from having 36. Messages still [follow the pairs of groups](small-sections.md), and the lanes' profile is flat.
 3. **The median is still six hops,** and now 2.4 ms of waiting for far clocks. Overlapping the witnesses with the credits was not tried.
 4. **Nodes fell sick 183 times,** mostly for moments and with no handover, on machines that did lose cores.
