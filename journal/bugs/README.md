@@ -193,6 +193,7 @@ For the rules as they stand, see Joining.
 - [regions-parted-unseen](regions-parted-unseen.md): regions whose sources parted unseen misordered transfers.
 - [stop-without-far-masters](stop-without-far-masters.md) †: a region that heard no quorum of regions stopped after 10 s.
 - [quorums-of-changing-regions](quorums-of-changing-regions.md): two sides were each a quorum while a region was added or retired.
+- [now-in-doubt](now-in-doubt.md): `Now` waited for all regions, and then told its own region's time.
 - [doubt-ended-too-soon](doubt-ended-too-soon.md): five ways in which masters forgot a step that another region lacked.
 
 ## Clocks that did not serve

@@ -47,7 +47,8 @@ impl Front {
             return self.start(lane, id, at);
         };
         let answer = answer.take().unwrap_or_else(|| {
-            let earliest = lane.order.frontier_for(Scope::OwnRegion, &lane.turn, call.since);
+            let scope = scope_of(lane, &call.request);
+            let earliest = lane.order.frontier_for(scope, &lane.turn, call.since);
             Reply::Now(Interval { earliest: earliest.max(now.earliest), ..now })
         });
         if matches!(answer, Reply::Transfer(_)) {

@@ -82,6 +82,16 @@ fn leased_reads_and_now_wait_for_other_regions_only_while_one_lacks_a_step() {
     bank.world.judge_timing().unwrap();
 }
 
+/// Region 1's sources alone have stepped, and its masters have given the offset back.
+#[test]
+fn in_doubt_now_tells_only_a_time_that_all_regions_have_passed() {
+    let shape = Shape { regions: 3, nodes: 9, groups: 9, replicas: 1, ..Shape::default() };
+    let mut bank = Bank::open(shape, None).unwrap();
+    bank.step_regions(&[1], ms(20), Span::ZERO);
+    bank.world.run_for(ms(210_000)).unwrap();
+    assert_eq!(bank.all_follow(|it| it.insist(1, &Request::Now).unwrap()), [true; 4]);
+}
+
 #[test]
 fn a_region_that_is_cut_off_for_too_long_serves_the_past_and_refuses_the_present() {
     let mut bank = Bank::open(Shape { regions: 3, nodes: 9, ..Shape::default() }, None).unwrap();
