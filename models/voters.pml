@@ -42,6 +42,9 @@ active proctype world() {
 #ifndef HEEDS_NOBODY
             heed(me, r)
 #endif
+        /* Another has closed its range on our set. */
+        :: voters[me] != 0 && has(voters[me], r) && fewest[r] == voters[me] && most[r] == voters[me] ->
+            fewest[me] = voters[me]; most[me] = voters[me]
         :: voters[me] != 0 ->
             all = true; one = 0;
             for (r : 0 .. R - 1) {

@@ -7,7 +7,7 @@
 | trigger | cause | fix |
 |---|---|---|
 | A region is added before a step has reached its sources. | It took the others' offset, and nobody awaited the step of it. | It awaits a step itself, if their sources have ever taken one. |
-| Two regions step by +5 and −5 ms. | Only the sums of the sizes were compared. | The sums with signs must agree too, within what each could have missed. |
+| Two regions step by +5 and −5 ms. Or one steps alone, and then all take a larger step. | Only the sums of the sizes were compared, within half of the last. | The sums with signs must agree too, within what each could have missed. |
 | Two masters of three get new disks, or reboot during the step. | They took their peers' offset, but not what those awaited. | They take both. |
 | Two of three are suspended in turn. | Mending the clock dropped the steps. | It takes its peers'. |
 | An upgrade from 0.5.0 while a step is awaited. | The file has no sums, so all regions seemed to have come equally far. | The step counts as one that no region can prove it has had. |

@@ -301,6 +301,7 @@ impl Master {
         let regions = self.regions(now);
         self.follow_voters(&regions, now);
         let far = self.far_regions(now);
+        self.count_in_holders(&far);
         match self.live_line(now) {
             _ if self.is_retired(&regions[1..]) => self.retire(now),
             Some(line) => {

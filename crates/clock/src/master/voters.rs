@@ -7,13 +7,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::Monotonic;
 
+use super::far::FarRegion;
 use super::peers::Region;
 use super::{Master, QUIET, RegionSet};
 use crate::planted::Mistake;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Voters {
-    /// With our own. One that is added counts once it has been heard.
+    /// With our own. One that is added counts once it has been heard, or has a lease from another.
     current: RegionSet,
     /// Any set from the one to the other may be in use.
     fewest: RegionSet,
@@ -71,6 +72,15 @@ impl Voters {
 }
 
 impl Master {
+    /// Otherwise the range would never close beside a region that only others reach.
+    pub(super) fn count_in_holders(&mut self, far: &[FarRegion]) {
+        let has_lease =
+            |&region: &u16| far.iter().any(|it| it.says(|it| it.granted.contains(region)));
+        let current = self.leases.voters.current;
+        let holders = self.all_regions().without(current).iter().filter(has_lease).collect();
+        self.leases.voters.change_to(current.or(holders));
+    }
+
     /// Our own region comes first in `regions`.
     pub(super) fn follow_voters(&mut self, regions: &[Region], now: Monotonic) {
         if !self.has_served() {
@@ -88,7 +98,12 @@ impl Master {
         self.voters_alike = are_alike.then(|| since.unwrap_or((current, now)));
         // By then no node goes by a quorum of another set.
         let has_closed = self.voters_alike.is_some_and(|it| now >= it.1 + QUIET);
-        if has_closed || self.planted.is(Mistake::CountsTheNewestRegions) {
+        // One that does not reach all voters has that from one that does.
+        let says_so = |region: &Region| {
+            let has_closed = region.count(|it| it.has_served && it.voters == Voters::only(current));
+            region.number != regions[0].number && has_closed >= region.quorums.time
+        };
+        if has_closed || voting().any(says_so) || self.planted.is(Mistake::CountsTheNewestRegions) {
             self.leases.voters = Voters::only(current);
             return;
         }

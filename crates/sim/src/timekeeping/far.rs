@@ -290,7 +290,13 @@ fn one_source_that_flaps_leaves_no_doubt() -> Ending {
 
 #[test]
 fn steps_that_differ_between_regions_leave_the_doubt() -> Ending {
-    for steps in [&[(5, -5)][..], &[(5, 7)], &[(1_000, 1_020)], &[(5, -5), (200, 200)]] {
+    for steps in [
+        &[(5, -5)][..],
+        &[(5, 7)],
+        &[(1_000, 1_020)],
+        &[(5, -5), (200, 200)],
+        &[(14, 0), (1_000, 1_000), (-1_000, -1_000)],
+    ] {
         let mut run = begin_with(3, 2, true, None)?;
         for &(first, second) in steps {
             run.step_sources(hosts(0), millis(first));
@@ -371,6 +377,25 @@ fn a_region_that_is_cut_off_as_a_third_is_added_keeps_order_with_the_others() ->
     };
     assert_misorders(play(Some(Mistake::CountsTheNewestRegions), 0));
     [0, 300, 1_000, 5_000, 11_000, 13_000].into_iter().try_for_each(|it| play(None, it))
+}
+
+/// Region 0 never hears region 2, whose way to region 1 is long enough to hide that it is behind.
+#[test]
+fn a_region_that_is_added_out_of_the_firsts_reach_serves_in_order() -> Ending {
+    let mut run = begin(3, None)?;
+    run.retire_region(2);
+    (0..9).for_each(|it| run.masters.reload(it));
+    run.run_for(secs(30))?;
+    run.masters.layout.wan_delay = millis(3);
+    run.masters.longer_paths.extend([((1, 2), millis(67)), ((2, 1), millis(67))]);
+    run.cut_between(0, 2, secs(10_000));
+    run.step_sources(hosts(2), millis(-28));
+    run.add_region(2);
+    (0..6).for_each(|it| run.masters.reload(it));
+    run.run_for(secs(25))?;
+    // Until after it has stopped allowing for having strayed.
+    assert_under(run.watch(&[0, 1, 2], secs(2_500))?, 260);
+    Ok(())
 }
 
 /// Region 0 goes on alone as the first of two, once all have counted those two for long enough.

@@ -83,6 +83,17 @@ fn late_steps_are_absorbed_once_they_have_arrived() -> Ending {
     Ok(())
 }
 
+/// The next test's three regions. Two stray from the third, each as far as the way there hides.
+#[test]
+#[should_panic(expected = "a transfer waits")]
+fn known_bug_many_hidden_steps_make_transfers_wait_over_80_ms() {
+    let mut run = with_sources(&[100, 8_000, 100], 10, None).unwrap();
+    for _ in 0..25 {
+        run.take_steps(0..10, [-5_000], secs(40)).unwrap();
+        assert!(run.longest_wait() < millis(80), "a transfer waits {}", run.longest_wait());
+    }
+}
+
 /// Region 1 follows them unawares. Region 2 is yet to get them.
 #[test]
 fn steps_that_each_hide_in_another_region_keep_order_and_stop_nothing() -> Ending {
