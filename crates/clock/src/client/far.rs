@@ -45,12 +45,14 @@ impl Client {
             return None;
         }
         let quorum = self.quorums().time;
-        let mut heard = Vec::from_iter(self.sources.iter().filter_map(|it| it.far(now)));
+        let lasting = |like| Vec::from_iter(self.sources.iter().filter_map(|it| it.far(like, now)));
+        let heard = lasting(NEVER);
         let local = nth_highest(quorum, heard.iter().filter_map(|it| it.local));
         cover.earliest = cover.earliest.min(local.unwrap_or(Timestamp::MAX));
 
         let longest = nth_highest(quorum, heard.iter().map(|it| it.until)).unwrap_or(now);
-        heard.retain(|it| it.lasts_like(longest, now));
+        // A master whose best sample is too old for that may have a newer one.
+        let heard = lasting(longest);
         let until = heard.iter().map(|it| it.until).min().unwrap_or(NEVER);
         let new = agreed_by(quorum, &Vec::from_iter(heard.iter().map(|it| it.bounds)));
         let is_carried = heard.iter().filter(|it| !it.is_carried).count() < quorum;

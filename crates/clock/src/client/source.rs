@@ -113,8 +113,8 @@ impl Source {
         })
     }
 
-    /// What it has lately said of the other regions. A slow answer does not count beside a quicker one.
-    pub fn far(&self, now: Monotonic) -> Option<FarSample> {
+    /// What it has lately said of the other regions, if that lasts until about `like`. A slow answer does not count beside a quicker one.
+    pub fn far(&self, like: Monotonic, now: Monotonic) -> Option<FarSample> {
         let [best, ..] = self.intervals(NEVER, now)?;
         let of = |sample: &Sample| {
             let (below, above, lasts, is_in_doubt, is_carried) = match sample.far {
@@ -134,8 +134,11 @@ impl Source {
             })
         };
         let newest = of(self.samples.iter().max_by_key(|it| it.asked)?)?;
-        let lasting =
-            self.samples.iter().filter_map(of).filter(|it| it.lasts_like(newest.until, now));
+        let lasting = self
+            .samples
+            .iter()
+            .filter_map(of)
+            .filter(|it| it.lasts_like(newest.until.max(like), now));
         let narrowest = lasting.min_by_key(|it| it.bounds.width())?;
         // A cover from a time of doubt leaves out the other regions' offsets.
         let local = newest.local.and(self.samples.iter().filter_map(|it| of(it)?.local).max());
