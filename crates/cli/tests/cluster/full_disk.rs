@@ -1,5 +1,6 @@
 //! Disks that fill are announced, stop no read, and stop payments only when no majority has room.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use meridian_client::{Client, Error, Options};
@@ -8,7 +9,7 @@ use meridian_fleet::disk::DiskFault;
 use meridian_fleet::{Goal, block_on};
 use meridian_model::Refusal;
 
-use crate::harness::{Cluster, assert_sound, eventually, small, transfer};
+use crate::harness::{Cluster, eventually, small, transfer};
 use crate::limits::Confined;
 use crate::observe::once_it_shows;
 
@@ -103,26 +104,31 @@ fn a_drain_is_refused_if_its_replicas_fit_only_in_a_reserve() {
     cluster.run("drain node3 --no-wait").fails(1, "has room for 0 more bytes");
 }
 
+/// It takes the last inodes, which the node cannot see coming however often it looks.
 #[test]
-fn a_node_outlasts_another_program_that_fills_its_disk_at_once() {
+fn a_node_outlasts_another_program_that_fills_its_disk() {
     let mut cluster = Cluster::start();
     let data = cluster.fleet.data_dir("node0").unwrap().display().to_string();
     let mount = format!(
-        "cp -a {data} {data}.old && mount -t tmpfs -o size=512m disk {data} && cp -a {data}.old/. {data}"
+        "cp -a {data} {data}.old && mount -t tmpfs -o size=256m,nr_inodes=500 disk {data} \
+         && cp -a {data}.old/. {data}"
     );
     let mut node = Confined::with_mounts(&mut cluster, &mount);
     let log = cluster.folder().join("confined.log");
     let has_met_it = || std::fs::read_to_string(&log).unwrap().contains("the disk is full");
-    let filler = format!("/proc/{}/root{data}/filler", node.0.id());
-    let traffic = cluster.load_at(5_000, 10);
-    let mut file = std::fs::File::create(&filler).unwrap();
-    eventually("the node has found no room", || {
-        std::io::copy(&mut std::io::repeat(1), &mut file).unwrap_err();
-        has_met_it()
-    });
-    assert_sound(traffic);
-    assert!(node.is_running());
-    file.set_len(0).unwrap();
+    let filler = PathBuf::from(format!("/proc/{}/root{data}/filler", node.0.id()));
+    std::fs::create_dir(&filler).unwrap();
+    let (mut names, mut ids) = ((0..).map(|it: u32| filler.join(it.to_string())), 0..);
+    cluster.open(1_000, 1 << 40);
+    let legs = Vec::from_iter((2..=1_000).map(|it| (it, 1)).chain([(1, -999)]));
+    while !has_met_it() {
+        names.find(|it| std::fs::File::create(it).is_err());
+        cluster.pay(ids.next().filter(|&it| it < 20_000).expect("it needs no file"), &legs);
+    }
+    cluster.pay(ids.next().unwrap(), &legs);
+    assert!(node.is_running(), "the node has exited");
+    std::fs::remove_dir_all(filler).unwrap();
     cluster.fleet.wait_for(Goal::Whole).unwrap();
     crate::migration::assert_digests_agree(&cluster.fleet);
+    assert_eq!(cluster.balances(&[2]), [(1 << 40) + ids.start as i64]);
 }

@@ -115,14 +115,18 @@ fn a_small_node_outlives_callers_of_every_role_who_keep_all_that_they_may() {
     flood(&cluster, &mut node);
 }
 
+fn tight() -> u64 { std::env::var("TIGHT").unwrap().parse::<u64>().unwrap() << 20 }
+
 /// An ordinary caller's connection outlasts the flood.
-fn flood_a_full_node(confine: impl FnOnce(&mut Cluster) -> Confined) -> (Confined, Cluster) {
+fn flood_a_full_node(memory: u64, confine: impl FnOnce(&mut Cluster) -> Confined) -> (Confined, Cluster) {
     let mut cluster = Cluster::start_with(&LocalLayout { lanes: 1, ..small() });
     let mut node = confine(&mut cluster);
-    cluster.open(meridian_model::memory::wallets_within(MEMORY) / 10 * 9, 100);
+    cluster.open(meridian_model::memory::wallets_within(memory) / 10 * 9, 100);
     let mut ordinary = Raw::connect(&cluster, 0);
     ordinary.begin(1, &head(&cluster, Role::Payer, EXCHANGE)).unwrap();
+    eprintln!("{}", std::fs::read_to_string(format!("/proc/{}/status", node.0.id())).unwrap());
     flood(&cluster, &mut node);
+    eprintln!("{}", std::fs::read_to_string(format!("/proc/{}/status", node.0.id())).unwrap());
     ordinary.settle().unwrap();
     cluster.pay(1, &[(1, -1), (2, 1)]);
     (node, cluster)
@@ -130,16 +134,19 @@ fn flood_a_full_node(confine: impl FnOnce(&mut Cluster) -> Confined) -> (Confine
 
 #[test]
 fn a_flood_of_callers_fits_beside_a_full_ledger_under_a_limit_on_data() {
-    assert!(flood_a_full_node(confine).0.is_running());
+    let memory = tight();
+    let limit = format!("-d {}", memory >> 10);
+    assert!(flood_a_full_node(memory, |it| Confined::start(it, &limit)).0.is_running());
 }
 
 #[test]
 fn a_flood_of_callers_fits_beside_a_full_ledger_in_the_machines_memory() {
+    let memory = tight();
     let meminfo = tempfile::NamedTempFile::new().unwrap();
     // The three nodes share the machine.
-    std::fs::write(&meminfo, format!("MemTotal: {} kB", (3 * MEMORY) >> 10)).unwrap();
+    std::fs::write(&meminfo, format!("MemTotal: {} kB", (3 * memory) >> 10)).unwrap();
     let mount = format!("mount --bind {} /proc/meminfo", meminfo.path().display());
-    let (node, _cluster) = flood_a_full_node(|cluster| Confined::with_mounts(cluster, &mount));
+    let (node, _cluster) = flood_a_full_node(memory, |it| Confined::with_mounts(it, &mount));
     let most = crate::memory::most_resident_of(node.0.id()) as u64;
-    assert!(most < MEMORY, "it took {} MiB", most >> 20);
+    assert!(most < memory, "it took {} MiB", most >> 20);
 }
