@@ -52,10 +52,11 @@ Three roles' floods and 16,384 connections can take 2.5 GiB, which a node that i
 | **Callers borrow, and give back when the process's own use passes a mark** | Chosen. The heap's thread already looks every 20 ms, so a payment's path is unchanged. |
 
 The allocator keeps what closed connections free, so use does not fall. Only a new height closes connections, or a node would stay at its smallest share for good.
-Under a limit on data it goes by addresses, since that is what such a limit counts. The tests are the two `a_flood_of_callers_fits…`.
+In `a_flood_of_callers_fits…` a node of 448 MiB took 412, and 479 without this. The test's first form had 640 MiB, and passed either way.
 
 ## What is left
 
+- **A limit on data** (`ulimit -d`) counts addresses, which the allocator takes in large steps. The node goes by those there, but can be too late: it outlasted one flood at 512 MiB, and none at 448 or 576. A control group counts what is used.
 - **Open Prepares are bounded by their bytes in the log,** at 32 MiB a group. If that many were all of narrow postings and committed together, they would pass the share of history until the next checkpoint.
 - **The archive's caches,** of 192 MiB, are not in the budget.
 - **A copied book is loaded beside the one that it replaces.** Up to three groups' wallets are then in memory twice, which matters only if a node has very few groups.
