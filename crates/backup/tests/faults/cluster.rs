@@ -47,6 +47,7 @@ pub struct State {
     /// The feed fails.
     pub is_down: bool,
     pub audits_hang: bool,
+    pub audit_time: Duration,
     /// From one round of the feed to the next.
     pub feed_period: Duration,
     /// A round ends this far before the newest events.
@@ -224,6 +225,7 @@ impl Cluster {
             group_restarts: 0,
             is_down: false,
             audits_hang: false,
+            audit_time: STEP.to_duration(),
             feed_period: Duration::from_millis(150),
             watermarks_lag: Span::ZERO,
             archived_until: Timestamp::from_nanos(i64::MIN),
@@ -261,7 +263,8 @@ impl Source for Cluster {
     }
 
     async fn audit(&self, at: Option<Timestamp>) -> Result<Audited> {
-        sleep(STEP.to_duration()).await;
+        let length = self.state().audit_time;
+        sleep(length).await;
         if self.state().audits_hang {
             std::future::pending().await
         }

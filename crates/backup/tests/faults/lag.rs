@@ -69,3 +69,24 @@ async fn known_bug_a_store_with_object_lock_keeps_a_head_for_each_second() {
     let count = world.store.state().overwritten;
     assert!(count < 10, "{count} versions are left behind");
 }
+
+/// A new connection audits the ledger twice before it stores anything, and a large ledger takes a second for each.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "behind after a new connection")]
+async fn known_bug_a_backup_that_reconnects_falls_behind() {
+    let most_behind_if = async |reconnects: bool| {
+        let mut world = World::new(1);
+        world.repository.segment_bytes = usize::MAX;
+        let script = async {
+            sleep(Duration::from_secs(20)).await;
+            let mut state = world.cluster.state();
+            state.audit_time = Duration::from_secs(1);
+            state.restarts += u32::from(reconnects);
+        };
+        tokio::join!(most_behind(&world), script).0
+    };
+    let promised = Span::from_millis(2_500);
+    assert!(most_behind_if(false).await < promised);
+    let most = most_behind_if(true).await;
+    assert!(most < promised, "{most} behind after a new connection");
+}
