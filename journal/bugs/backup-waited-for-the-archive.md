@@ -16,5 +16,10 @@ If that feed fails, each is now looked for in its own group's. `last_events_that
 
 **The tests** are `an_old_leg_is_not_looked_for_once_its_group_has_later_events`, `the_last_decision_needs_no_store`, `the_last_postings_need_no_store`, `the_backup_of_idle_groups_needs_no_archive` and `the_backup_needs_no_archive_for_an_idle_groups_last_hold`.
 
-**What is left.** The store is still needed for such a leg if the group has later entries, but no event of its own over a second later. It is also needed if only 0.3.0 has archived that group's last entry.
-Passing over a leg that cannot be read would miss a lost hold. A later credit is no proof, since its Prepare may be earlier in the log. The test is `known_bug_the_backup_needs_the_archive_for_a_hold_that_only_credits_follow`.
+## A hold that only credits follow
+The store was still needed for such a leg if its group had later entries, but no event of its own over a second later. To pass over the leg would miss a lost hold, and a later credit is no proof, since its Prepare may be earlier in the log.
+
+A wallet's holds never leave the disk. So if the posting cannot be read, the writer lists them just before the leg's timestamp and at it, and takes a change as proof. A hold's credit changes nothing, and is no longer looked for.
+That costs one deadline on each connection while the store is away. The tests are the two `the_backup_needs_no_archive_…only_credits_follow`.
+
+**What is left.** A plain transfer's leg of zero changes no hold, so `known_bug_the_backup_needs_the_archive_for_a_leg_of_zero…` remains. The store is also needed if only 0.3.0 has archived a group's last entry.

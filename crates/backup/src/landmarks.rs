@@ -34,7 +34,9 @@ impl Landmarks {
         if let Kind::Decided { transfer, outcome, .. } = kind
             && outcome.verdict == Verdict::Confirmed
         {
-            let legs = transfer.legs.iter().filter(|leg| leg.change == 0);
+            // A hold's credit changes nothing, and would hide the leg before it that does.
+            let counts = |leg| transfer.operation.is_none() || transfer.has_effect(leg);
+            let legs = transfer.legs.iter().filter(|leg| leg.change == 0 && counts(leg));
             let legs = legs.map(|leg| (sharding.group_of(leg.wallet), (leg.wallet, position)));
             self.legs.extend(legs.filter(|it| it.0 != owner));
         }

@@ -37,6 +37,20 @@ fn failed(error: meridian_client::Error) -> Error {
     }
 }
 
+impl Cluster {
+    /// Whether the wallet's holds show a leg at that place. Unlike postings, they never leave for the archive.
+    async fn has_changed_a_hold(&self, wallet: WalletId, at: Position) -> Result<bool> {
+        let lasting = async |time| {
+            let mut holds = Vec::new();
+            let listed = self.client.holds(wallet, ReadAt::Timestamp(time), |it| holds.extend(it));
+            listed.await.map_err(failed)?;
+            holds.retain(|it| it.expiry >= at.timestamp);
+            Ok::<_, Error>(holds)
+        };
+        Ok(lasting(at.timestamp - Span::NANOSECOND).await? != lasting(at.timestamp).await?)
+    }
+}
+
 impl Source for Cluster {
     fn cluster_id(&self) -> &str {
         &self.id
@@ -79,7 +93,9 @@ impl Source for Cluster {
         let period = Period { after, until: ReadAt::Timestamp(at.timestamp), cursor: None };
         match self.client.statement(wallet, period, |more| lines.extend(more)).await {
             Err(meridian_client::Error::Invalid(Invalid::UnknownWallet { .. })) => Ok(false),
-            read => read.map(|_| lines.iter().any(|it| it.position == at)).map_err(failed),
+            Ok(_) => Ok(lines.iter().any(|it| it.position == at)),
+            Err(_) if self.has_changed_a_hold(wallet, at).await? => Ok(true),
+            Err(error) => Err(failed(error)),
         }
     }
 

@@ -165,13 +165,19 @@ fn the_backup_of_idle_groups_needs_no_archive() {
     back_up_an_idle_cluster_without_its_store(paid().0);
 }
 
-/// A shop in another group holds money of wallet 1, and then pays that so many times.
-fn back_up_a_hold_without_the_store(credits: u128) {
+const HOLD: &str = "hold --id 77 --owner SHOP --expires 1h 1:-5 SHOP:5";
+
+/// A shop in another group does these with wallet 1, and then pays that so many times.
+fn back_up_a_hold_without_the_store(lines: &[&str], credits: u128) {
     let mut cluster = Cluster::start();
     cluster.open(20, 1_000);
     let sharding = cluster.fleet.cluster().sharding();
     let shop = (2..=20).find(|&it| sharding.group_of(it) != sharding.group_of(1)).unwrap();
-    cluster.run(&format!("hold --owner {shop} --expires 1h 1:-5 {shop}:5")).succeeds();
+    let payee = 2 + u64::from(shop == 2);
+    for line in lines {
+        let line = line.replace("SHOP", &shop.to_string()).replace("PAYEE", &payee.to_string());
+        cluster.run(&line).succeeds();
+    }
     (0..credits).for_each(|id| _ = cluster.pay(id, &[(shop, -1), (1, 1)]));
     rebuild(&mut cluster, &["node0", "node1", "node2"]);
     back_up_an_idle_cluster_without_its_store(cluster);
@@ -179,13 +185,24 @@ fn back_up_a_hold_without_the_store(credits: u128) {
 
 #[test]
 fn the_backup_needs_no_archive_for_an_idle_groups_last_hold() {
-    back_up_a_hold_without_the_store(0);
+    back_up_a_hold_without_the_store(&[HOLD], 0);
+}
+
+#[test]
+fn the_backup_needs_no_archive_for_a_hold_that_only_credits_follow() {
+    back_up_a_hold_without_the_store(&[HOLD], 1);
+}
+
+#[test]
+fn the_backup_needs_no_archive_for_a_void_or_a_holds_credit_that_only_credits_follow() {
+    let lines = [HOLD, "void --hold SHOP:77", "hold --expires 1h SHOP:-5 1:5"];
+    back_up_a_hold_without_the_store(&lines, 1);
 }
 
 #[test]
 #[should_panic(expected = "cannot read from the cluster")]
-fn known_bug_the_backup_needs_the_archive_for_a_hold_that_only_credits_follow() {
-    back_up_a_hold_without_the_store(1);
+fn known_bug_the_backup_needs_the_archive_for_a_leg_of_zero_that_only_credits_follow() {
+    back_up_a_hold_without_the_store(&["transfer SHOP:-5 1:0 PAYEE:5"], 1);
 }
 
 #[test]
