@@ -9,6 +9,6 @@
 **The fix.** Once a node has started, such a write waits and is made again. The rest of the node already bears a disk that hangs.
 A ballast file would only have put it off, since the other program takes whatever is freed.
 
-**The test** is `a_node_outlasts_another_program_that_fills_its_disk`, on a real file system that has run out of inodes. With bytes, the node mostly looked in time.
+**The test** is `a_node_outlasts_another_program_that_takes_all_inodes`, on a real file system that has run out of inodes. With bytes, the node mostly looked in time.
 
 **The cost.** None while there is room. A file system that reports a full disk only at the sync, as NFS can, still ends the node.

@@ -9,7 +9,7 @@ use meridian_fleet::disk::DiskFault;
 use meridian_fleet::{Goal, block_on};
 use meridian_model::Refusal;
 
-use crate::harness::{Cluster, eventually, small, transfer};
+use crate::harness::{Cluster, assert_sound, eventually, small, transfer};
 use crate::limits::Confined;
 use crate::observe::once_it_shows;
 
@@ -104,19 +104,40 @@ fn a_drain_is_refused_if_its_replicas_fit_only_in_a_reserve() {
     cluster.run("drain node3 --no-wait").fails(1, "has room for 0 more bytes");
 }
 
-/// It takes the last inodes, which the node cannot see coming however often it looks.
-#[test]
-fn a_node_outlasts_another_program_that_fills_its_disk() {
-    let mut cluster = Cluster::start();
+/// Returns where another program can write to node0's disk.
+fn on_a_small_disk(cluster: &mut Cluster, options: &str) -> (Confined, PathBuf) {
     let data = cluster.fleet.data_dir("node0").unwrap().display().to_string();
     let mount = format!(
-        "cp -a {data} {data}.old && mount -t tmpfs -o size=256m,nr_inodes=500 disk {data} \
+        "cp -a {data} {data}.old && mount -t tmpfs -o {options} disk {data} \
          && cp -a {data}.old/. {data}"
     );
-    let mut node = Confined::with_mounts(&mut cluster, &mount);
+    let node = Confined::with_mounts(cluster, &mount);
+    let filler = format!("/proc/{}/root{data}/filler", node.0.id());
+    (node, filler.into())
+}
+
+/// The node may look in time, and then no write of its own fails.
+#[test]
+fn a_node_outlasts_another_program_that_takes_all_bytes_at_once() {
+    let mut cluster = Cluster::start();
+    let (mut node, filler) = on_a_small_disk(&mut cluster, "size=512m");
+    let traffic = cluster.load_at(5_000, 10);
+    let mut file = std::fs::File::create(&filler).unwrap();
+    std::io::copy(&mut std::io::repeat(1), &mut file).unwrap_err();
+    assert_sound(traffic);
+    assert!(node.is_running());
+    file.set_len(0).unwrap();
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    crate::migration::assert_digests_agree(&cluster.fleet);
+}
+
+/// The node cannot see that coming, however often it looks.
+#[test]
+fn a_node_outlasts_another_program_that_takes_all_inodes() {
+    let mut cluster = Cluster::start();
+    let (mut node, filler) = on_a_small_disk(&mut cluster, "size=256m,nr_inodes=500");
     let log = cluster.folder().join("confined.log");
     let has_met_it = || std::fs::read_to_string(&log).unwrap().contains("the disk is full");
-    let filler = PathBuf::from(format!("/proc/{}/root{data}/filler", node.0.id()));
     std::fs::create_dir(&filler).unwrap();
     let (mut names, mut ids) = ((0..).map(|it: u32| filler.join(it.to_string())), 0..);
     cluster.open(1_000, 1 << 40);

@@ -116,6 +116,18 @@ fn a_small_node_outlives_callers_of_every_role_who_keep_all_that_they_may() {
     flood(&cluster, &mut node);
 }
 
+#[test]
+fn a_flood_of_callers_fits_beside_a_full_ledger_under_a_wider_limit_on_data() {
+    let (cluster, mut node) = start();
+    cluster.open(meridian_model::memory::wallets_within(MEMORY) / 10 * 9, 1 << 40);
+    let mut ordinary = Raw::connect(&cluster, 0);
+    ordinary.begin(1, &head(&cluster, Role::Payer, EXCHANGE)).unwrap();
+    flood(&cluster, &mut node);
+    ordinary.settle().unwrap();
+    cluster.pay(1, &[(1, -1), (2, 1)]);
+    assert!(node.is_running());
+}
+
 /// Less than a full ledger and a flood take together.
 const TIGHT_MEMORY: u64 = 448 << 20;
 
