@@ -43,7 +43,7 @@ I first meant to mark only the period in which a loss is dated. But a loss runs 
 That is wider than needed, and a write-off that loses nothing causes it too.
 
 A local restore did not record its origin in the cluster file, so a new chain there would have proved the absence of what the old cluster had confirmed. It now does. One that an earlier release made does not, so [its first seal declares doubt](bugs/seals-of-old-restores-and-holds.md).
-Loss beyond the ledger's assumptions, as when a majority of disks is rolled back unnoticed, reaches the feed only once an operator accepts it. So the sealer [asks the nodes](bugs/sealed-beside-a-rollback.md) whether groups disagree. Of a loss that no group notices, `--recheck` finds only what was already sealed.
+Loss beyond the ledger's assumptions, as when a majority of disks is rolled back unnoticed, reaches the feed only once an operator accepts it. So the sealer [looks for itself](bugs/sealed-beside-a-rollback.md) whether groups disagree. Of a loss that no group notices, `--recheck` finds only what was already sealed.
 
 ## Speed
 

@@ -6,11 +6,13 @@
 
 **The cause.** The sealer went by the feed's history, which has a loss only once an operator has accepted it.
 
-**The fix.** It also asks every node. If a replica reports a disagreement, the seal declares doubt up to the present. If a leader is still comparing after a restart, it waits, and declares doubt when its time is up.
+**The fix.** The sealer audits the period's transfers, and asks every node whether it disagrees. Either sign makes the seal declare doubt up to the present.
 To put the disagreement into the feed's history would have ended every cursor and backup before the operator had decided anything.
 
-**The test** is `a_payment_that_a_rollback_has_lost_is_not_proved_absent_before_that_is_accepted`.
+**A first fix only asked the nodes,** and waited while leaders were comparing. A tester broke it twice: behind a balancer no node answers, and among 256 groups a restarted one hurries only its first 64 comparisons.
 
-**The cost.** One `Status` from each node for each seal, and up to 3 s beside a node that hangs.
+**The tests** are the two `…_is_not_proved_absent…`.
 
-**What is left.** A sealer that reaches the nodes only through a balancer cannot ask them. And a loss that no other group shared looks like no loss: `known_bug_an_absence_is_proved_after_a_rollback…`.
+**The cost.** A seal also reads the period's journal and postings, and adds up the balances once. It asks each node for its status, which takes 3 s beside one that hangs.
+
+**What is left.** A loss that no other group shared looks like no loss: `known_bug_an_absence_is_proved_after_a_rollback…`.

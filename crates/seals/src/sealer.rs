@@ -23,8 +23,8 @@ pub trait Ledger {
     fn may_be_restored(&self) -> bool;
     /// After a restore, the latest that the former cluster's time can be while this one's is `now`.
     fn former_time(&self, now: Timestamp) -> Timestamp;
-    /// Whether its groups have found a loss, or may be about to, that no operator has accepted. No history tells of that.
-    async fn suspects_a_loss(&self) -> bool;
+    /// Whether there is any sign of a loss in this period. No history tells of one until an operator has accepted it.
+    async fn suspects_a_loss(&self, after: Timestamp, until: Timestamp) -> Result<bool>;
     /// Above every outcome that any caller has been told.
     async fn now(&self) -> Result<Timestamp>;
     /// The digest of all groups' losses below the end of this timestamp.
@@ -106,7 +106,7 @@ pub async fn seal(
 
     let (size, root) = draft(ledger, &writer, (after, until), Edition::NEWEST).await?;
     // Before the history, which has the loss from the moment at which it is accepted.
-    let suspects_a_loss = ledger.suspects_a_loss().await;
+    let suspects_a_loss = ledger.suspects_a_loss(after, until).await?;
     if ledger.history(until).await? != history {
         bail!(
             "the ledger lost history while it was being read, so nothing was sealed. Run this again"

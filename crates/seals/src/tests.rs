@@ -70,8 +70,8 @@ impl Ledger for Memory {
         now + Span::from_nanos(self.former_lead)
     }
 
-    async fn suspects_a_loss(&self) -> bool {
-        false
+    async fn suspects_a_loss(&self, _: Timestamp, _: Timestamp) -> Result<bool> {
+        Ok(false)
     }
 
     async fn now(&self) -> Result<Timestamp> {

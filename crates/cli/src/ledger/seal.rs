@@ -9,20 +9,19 @@ use meridian_api::pb::GroupStatus;
 use meridian_client::{Client, Error, Role};
 use meridian_cluster::ClusterFile;
 use meridian_model::feed::{self, Event, Query};
-use meridian_model::{Format, Invalid, ReadAt};
+use meridian_model::{Format, Invalid, Position, ReadAt};
 use meridian_seals::{Folder, Hash, Ledger, Request, Sealed, SigningKey};
 use meridian_time::{Span, Timestamp};
 use serde::Serialize;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use super::finance::{History, Period};
 use super::times::{self, Moment, date, read_at};
-use super::{Session, progress};
+use super::{Session, half_applied, progress};
 
 /// Earlier releases wrote no `[restored]` into the file of a cluster that they restored on one host.
 const LOCAL_RESTORES_RECORDED: Format = 28;
 const STATUS_WAIT: Duration = Duration::from_secs(3);
-const STATUS_GAP: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[command(after_help = times::HELP)]
@@ -166,18 +165,15 @@ impl Ledger for Cluster<'_> {
         (now + Span::from_nanos(restored.ahead_nanos)).max(Timestamp::from_nanos(restored.reached))
     }
 
-    /// Groups compare themselves as soon as they have restarted, so this waits for that.
-    async fn suspects_a_loss(&self) -> bool {
-        let deadline = Instant::now() + self.session.timeout;
-        loop {
-            let replicas = self.replicas().await;
-            let disagrees = replicas.iter().any(|it| !it.breach.is_empty());
-            let is_comparing = replicas.iter().any(|it| it.comparing);
-            if disagrees || !is_comparing || Instant::now() > deadline {
-                return disagrees || is_comparing;
-            }
-            sleep(STATUS_GAP).await;
-        }
+    /// Groups can take minutes to compare their sums, and a balancer hides their status. So it audits the period too.
+    async fn suspects_a_loss(&self, after: Timestamp, until: Timestamp) -> Result<bool> {
+        let (after, until) = (Position::end_of(after), ReadAt::Timestamp(until));
+        let period = meridian_client::Period { after, until, cursor: None };
+        let bar = progress("{spinner} compared {human_pos} legs and postings in {elapsed}{msg}");
+        let found = half_applied::find(&self.client, period, &bar).await;
+        bar.finish_and_clear();
+        Ok(!self.session.explain(found)?.1.is_empty()
+            || self.replicas().await.iter().any(|it| !it.breach.is_empty()))
     }
 
     async fn now(&self) -> Result<Timestamp> {

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 use crate::backup::restore;
 use crate::half_applied::{put_back_before, start_with_groups_apart, write_off};
-use crate::harness::{Cluster, Ran, assert_sound, meridian, nanos};
+use crate::harness::{Cluster, Ran, assert_sound, meridian, nanos, small};
 
 /// A folder with a pair of keys.
 struct Office(TempDir);
@@ -174,6 +174,35 @@ fn is_proved_absent_after_a_rollback(is_shared: bool) -> bool {
 #[test]
 fn a_payment_that_a_rollback_has_lost_is_not_proved_absent_before_that_is_accepted() {
     assert!(!is_proved_absent_after_a_rollback(true));
+}
+
+/// The sealer reaches one node, which has no replica of either group.
+#[test]
+fn a_lost_payment_is_not_proved_absent_although_the_sealer_hears_of_no_disagreement() {
+    let (mut layout, office) = (small(), Office::new());
+    layout.nodes = 7;
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(200, 100);
+    let topology = cluster.fleet.cluster().topology();
+    let nodes_of = |wallet| &topology.placement[topology.sharding.group_of(wallet) as usize].wanted;
+    let shared =
+        |&payee: &u64| nodes_of(payee).iter().filter(|it| nodes_of(1).contains(it)).count();
+    let payee = (2..=200).find(|it| shared(it) <= 1).unwrap();
+    let old = Vec::from_iter(nodes_of(1).iter().map(|it| format!("node{it}")));
+    let other = (0..).find(|it| [1, payee].iter().all(|&of| !nodes_of(of).contains(it))).unwrap();
+    office.seal(&cluster, "").succeeds();
+    let paid = put_back_before(&mut cluster, &old, |it| it.pay(2, &[(1, -9), (payee, 9)]));
+
+    let mut file = cluster.fleet.cluster().clone();
+    let hidden = (0..).zip(&mut file.nodes).filter(|it| it.0 != other);
+    hidden.for_each(|(_, node)| node.api.host = "127.2.0.99".into());
+    let path = cluster.folder().join("narrow.toml");
+    fs::write(&path, file.to_text().unwrap()).unwrap();
+    let (seals, key, path) = (office.path("seals"), office.path("key"), path.display());
+    meridian(&format!("seal --seals {seals} --key-file {key} --timeout 2m --cluster {path}"))
+        .succeeds();
+    let receipt = office.receipt(&format!("--owner 1 --id 2 --valid-until {}", paid.timestamp));
+    receipt.fails(1, "may lack outcomes");
 }
 
 /// The cluster is then just as if the payment had never been sent.
