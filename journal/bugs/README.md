@@ -191,6 +191,9 @@ For the rules as they stand, see Joining.
 - [machine-put-back-before-a-region](machine-put-back-before-a-region.md): a machine that was put back to before a second region did not wait for that.
 - [masters-that-all-went-back](masters-that-all-went-back.md): two sleepers believed masters that had all gone back.
 - [regions-parted-unseen](regions-parted-unseen.md): regions whose sources parted unseen misordered transfers.
+- [stop-without-far-masters](stop-without-far-masters.md) †: a region that heard no quorum of regions stopped after 10 s.
+- [quorums-of-changing-regions](quorums-of-changing-regions.md): two sides were each a quorum while a region was added or retired.
+- [doubt-ended-too-soon](doubt-ended-too-soon.md): five ways in which masters forgot a step that another region lacked.
 
 ## Clocks that did not serve
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
@@ -214,6 +217,7 @@ For the rules as they stand, see Joining.
 - [even-masters-drifted-apart](even-masters-drifted-apart.md): an even number of masters without sources drifted apart.
 - [stepping-source-blocked-a-restart](stepping-source-blocked-a-restart.md): one source that kept stepping blocked the restart of the time.
 - [two-witnesses-split-four-masters](two-witnesses-split-four-masters.md): two witnesses split four masters for good.
+- [holdover-of-nine-seconds](holdover-of-nine-seconds.md): a node served for 9.2 s without its masters, where 10 are promised.
 - [split-founding](split-founding.md): new masters took two times.
 - [slew-kept-masters-waiting](slew-kept-masters-waiting.md): rebooted masters waited for as long as their sources slewed.
 - [region-long-without-sources](region-long-without-sources.md): regions that were long without sources waited for one that was down.
@@ -586,6 +590,7 @@ For the rules as they stand, see [api.md](../../docs/api.md#limits).
 - [refusals-that-were-not-told](refusals-that-were-not-told.md): two refusals were not told.
 - [old-addresses](old-addresses.md) †: clients kept a node's old address, or dropped the one that they were given.
 - [audit-given-up-at-work](audit-given-up-at-work.md): clients gave up an audit that was at work.
+- [stuck-behind-a-balancer](stuck-behind-a-balancer.md): a client stayed on a node behind its balancer that had stopped serving.
 - [expired-in-the-socket](expired-in-the-socket.md): a paused node started a request that had expired in its socket.
 
 ## Sinks

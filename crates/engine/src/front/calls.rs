@@ -60,6 +60,8 @@ pub enum Stage {
     Restamping,
     /// At the gate until the timestamp that it reads at has passed.
     Early,
+    /// At the gate, and out of its window, for the [lead](super::lead) of other regions' clocks.
+    Delayed(Option<Seat>),
     Asking(Asking),
     /// At the gate. A `Now` has no reply yet, because it is read as it leaves.
     Leaving {
@@ -188,6 +190,7 @@ impl Call {
         let Stage::Asking(asking) = &self.stage else { return true };
         match (answer, &self.request) {
             (Answer::Again | Answer::NeedsWitness | Answer::NotLeader | Answer::Invalid(_), _)
+            | (Answer::Stuck(_), _)
             | (Answer::Conflict, Request::Transfer(_))
             | (
                 Answer::HalfApplied(_),
