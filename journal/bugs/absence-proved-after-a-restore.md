@@ -12,7 +12,8 @@ Starting the new cluster above the old one's time would also mend it. But that c
 
 A tester then restored the new cluster again before its first seal, and the lead was gone. So a backup starts from the lead in its own cluster's `[restored]`.
 
-Another tester put the writer's host as far ahead as the ledger, so that no lead showed. Now the store's own time counts as a second host, and `[restored]` keeps the backup's last timestamp, below which no absence is proved by any clock.
+Another tester put the writer's host as far ahead as the ledger, so that no lead showed. Now `[restored]` keeps the backup's last timestamp, below which no absence is proved by any clock.
+The store's own time first counted as a second host. But a copy whose files are dated years back would then have put the doubt years ahead, for good.
 
 **The tests.** `no_absence_is_proved_for_a_time_that_the_former_cluster…` and the two `after_a_restore_the_doubt_covers…`.
 

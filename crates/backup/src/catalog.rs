@@ -17,7 +17,7 @@ pub struct Catalog {
     pub(crate) dead: Vec<Series>,
     /// When the newest segment was, by the host that wrote the head, or else by the store.
     pub written: Option<Timestamp>,
-    /// How far the ledger's time was ahead of that host's or the store's, if at all.
+    /// How far the ledger's time was ahead of that host's, if at all.
     pub lead: Span,
     /// The latest time that the ledger is known to have used, by whichever clock.
     pub reached: Timestamp,
@@ -58,13 +58,11 @@ impl Catalog {
         let is_past_head = head.as_ref().is_none_or(|it| it.until < newest);
         let by_store = last.filter(|_| is_past_head).map(|(_, Reverse(modified))| modified);
         let written = by_head.into_iter().chain(by_store).min();
-        // The writer's host may be as far ahead as the ledger.
-        let stored = last.map(|(until, Reverse(modified))| until - modified);
-        let leads = [written.map(|it| newest - it), stored, head.as_ref().map(|it| it.lead)];
-        let (leads, reached) =
-            (leads.into_iter().flatten(), head.iter().map(|it| it.until).fold(newest, Ord::max));
-        let reached = last.map_or(reached, |it| reached.max(it.0));
+        let leads =
+            written.map(|it| newest - it).into_iter().chain(head.as_ref().map(|it| it.lead));
         let lead = leads.fold(Span::ZERO, Span::max);
+        let ends = head.iter().map(|it| it.until).chain(last.map(|it| it.0));
+        let reached = ends.fold(newest, Ord::max);
         for (id, series) in &mut all {
             let noted = head.iter().flat_map(|it| &it.noted).filter(|it| it.began == id.began);
             (series.since_in_head, series.lacks_head) =

@@ -244,14 +244,15 @@ fn after_a_restore_the_doubt_covers_how_far_the_old_ledger_was_ahead() {
     assert_doubt_covers_a_lost_payment(true);
 }
 
-/// The backup's writer, its store and its ledger were all an hour ahead, and so none shows a lead.
+/// The backup's writer and its ledger were both an hour ahead, and so no lead shows. A copy has lost its files' dates.
 #[test]
 fn after_a_restore_the_doubt_covers_all_that_the_backup_has_whatever_its_hosts_time() {
     let (place, office) = (tempfile::tempdir().unwrap(), Office::new());
     let now = SystemTime::now() + Duration::from_secs(3_600);
     let (restored_to, reached) = Ahead::back_up(place.path(), now);
     let new = restore(place.path(), &format!("--at {restored_to}"));
-    assert!(nanos(&office.seal(&new, "").json()["doubt_until"]) >= reached.as_nanos());
+    let doubt_until = Timestamp::from_nanos(nanos(&office.seal(&new, "").json()["doubt_until"]));
+    assert!((reached..reached + Span::from_secs(600)).contains(&doubt_until), "{doubt_until}");
 
     new.run(&format!("backup --to {}", office.path("next"))).succeeds();
     drop(new);
@@ -285,7 +286,7 @@ impl Ahead {
         let repository = Repository::new(Arc::new(location), None);
         meridian_fleet::block_on(Writer::new(&repository, &source).catch_up()).unwrap();
         for path in crate::archive::objects(place) {
-            fs::File::open(path).unwrap().set_modified(now + Duration::from_secs(9)).unwrap();
+            fs::File::open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
         }
         (source.opened() + Span::from_secs(1), source.0)
     }
