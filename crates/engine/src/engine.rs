@@ -209,9 +209,9 @@ impl<D: Disk> Engine<D> {
         self.lane.peers.health.sickness.is_some()
     }
 
-    /// The usual round trip to it, or zero.
+    /// The usual round trip to it, or zero. Without a quorum of regions, a stamp's wait for their clocks counts as one.
     pub fn farthest_region(&self) -> Span {
-        self.lane.peers.health.farthest_region
+        self.lane.peers.health.farthest_region.max(self.lane.order.lead)
     }
 
     /// Of any of its groups. A lane that has none hears none, and yet is not cut off.

@@ -25,6 +25,7 @@ fn pays_without_the_first_regions_masters(seconds: u32) {
     sleep(Duration::from_secs(5));
     tells_a_time_above(&cluster, node_in(1), said);
     assert_nothing_missed(cluster.load_at(500, seconds));
+    cluster.run("audit").succeeds();
 
     let said = tells_a_time_above(&cluster, node_in(1), said);
     file.masters_in(0).for_each(|it| cluster.fleet.start(&it.name).unwrap());

@@ -46,13 +46,13 @@ impl Front {
         // Otherwise it was admitted by a clock that may have stood still since its region could answer. The sweep refuses it.
     }
 
-    /// No batch is begun while we know of a lead.
+    /// A batch comes here only if its witness knows of a lead that we did not.
     #[cold]
     fn delay(&mut self, lane: &mut Lane, id: CallId, stamp: Stamp) {
         let behind = Refusal::Clock(ClockRefusal::Behind { by: stamp.lead });
         match IdKind::of(id) {
             IdKind::Call | IdKind::Row => {}
-            IdKind::Reads => return self.refuse_reads(lane, id, behind.into()),
+            IdKind::Reads => return self.delay_reads(lane, id, stamp.at + stamp.lead),
             IdKind::Section => {
                 let calls = self.unpack_section(lane, id);
                 return calls.into_iter().for_each(|it| self.delay(lane, it, stamp));

@@ -205,3 +205,18 @@ fn a_lone_node_leaves_a_witness_whose_region_has_no_quorum() {
     }
     bank.world.judge_timing().unwrap();
 }
+
+#[test]
+fn a_node_whose_only_witnesses_have_no_quorum_serves_reads() {
+    let mut bank = Bank::open(Shape { regions: 2, nodes: 4, ..Shape::default() }, None).unwrap();
+    let (from, to) = (masters_of(&[0]), masters_of(&[1]));
+    bank.world.inject(Fault::CutMasters { from, to, length: ms(400_000) });
+    let wallet = bank.wallet_at(0);
+    bank.kill([2]);
+    bank.world.run_for(ms(100_000)).unwrap();
+    for request in [read(wallet), leased_read(wallet), read(wallet)] {
+        let reply = bank.ask(0, request).unwrap();
+        assert!(matches!(reply, Reply::Balances { .. }), "{reply:?}");
+    }
+    bank.world.judge_timing().unwrap();
+}

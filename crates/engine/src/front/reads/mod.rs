@@ -153,8 +153,14 @@ impl Front {
     }
 
     pub(super) fn stamp_reads(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
+        self.give_stamp(lane, id, stamp, Stage::Asking);
+        self.send_slices(lane, id, |_| true);
+    }
+
+    #[inline(always)]
+    fn give_stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp, next: Stage) {
         let Some(batch) = self.reads.batches.get(id) else { return };
-        (batch.stamp, batch.stage) = (stamp, Stage::Asking);
+        (batch.stamp, batch.stage) = (stamp, next);
         if stamp <= batch.seen || !self.revoked.is_empty() {
             let waiting =
                 (0..).zip(&batch.admitted).zip(&batch.reads).filter(|it| it.1.missing > 0);
@@ -165,17 +171,18 @@ impl Front {
                 self.fail_read(lane, (id, read), refusal.into());
             }
         }
-        self.send_slices(lane, id, |_| true);
     }
 
-    /// For a batch that has no stamp yet.
+    /// It is sent once `stamp` has passed, and holds no place in a window meanwhile.
     #[cold]
-    pub(super) fn refuse_reads(&mut self, lane: &mut Lane, id: CallId, failure: Failure) {
+    pub(super) fn delay_reads(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
+        self.give_stamp(lane, id, stamp, Stage::Early);
         let Some(batch) = self.reads.batches.get(id) else { return };
-        let waiting = (0..).zip(&batch.reads).filter(|it| it.1.missing > 0).map(|it| it.0);
-        for read in Vec::from_iter(waiting) {
-            self.fail_read(lane, (id, read), failure.clone());
+        for it in &mut batch.admitted {
+            it.window.take().inspect(|&seat| self.admission.abandon(seat, it.token));
         }
+        batch.slices.iter_mut().for_each(|it| it.round = None);
+        lane.order.gate.enqueue_for(Scope::OwnRegion, stamp, batch.since, id);
     }
 
     /// Only a first sending names its [round](super::rounds). A later one may be because that round's messages were lost.
