@@ -19,7 +19,7 @@ Both sides may lack a quorum, since the rule needs nothing of the other side. `m
 | Stamps that are seconds ahead would close every log that far, and break the bounds that leases rest on. | No stamp enters a log before its time. |
 | A front's clock may be wrong. | The witness gives its own lead, and two clocks end the wait. |
 | Requests that wait would fill their leaders' windows. | They leave the window meanwhile. |
-| A master of ours reboots or is replaced. | It takes the hull from a quorum of its peers. A restart of its process finds it on the disk. |
+| A master of ours reboots or is replaced. | It takes the hull from a quorum of its peers. With fewer it takes its own from the disk, which lies around its clock and so widens by 1.4 ms a second at each end meanwhile. |
 | A far region reboots or is added, and takes a third's time, give or take one way. | It widens its own stamps and waits by that much, until all have sampled it or 40 minutes have passed. |
 | A far region follows a witness that lies, while its sources step. | The same, by how far another region or two nodes that ran on allow that time to be off. |
 | A far region restarts the time. | That takes our masters too, or `--release`, which says that we are down. |
@@ -27,6 +27,7 @@ Both sides may lack a quorum, since the rule needs nothing of the other side. `m
 ## What it costs
 
 On real processes, two regions of three nodes 60 ms apart were parted wholly, under eight callers who checked the order. The second answered 138 ms later than usual after 40 s, and 643 ms after 320 s. The first was not slowed, and nothing was out of order.
+With the first region's masters killed, the second took 500 transfers a second from the Rust client for half an hour, and missed none.
 
 - The wait is a round trip and 1.8 ms for each second since *every* region was heard. At 4 s, after 36 minutes, the region refuses as before. So it refuses after 10 s if another region had been silent for that long already.
 - Such a region's requests take the general path and not sections. Its admission also sees the load late, by the first half of the wait. Neither was measured.
@@ -42,4 +43,5 @@ On real processes, two regions of three nodes 60 ms apart were parted wholly, un
 ## Wrong guesses
 
 - A sample for each region will do. A region that follows a third needs *that* one's sample to be as old as its own, and one that follows us needs our clock in the hull. `LEAVES_OUT_ITS_OWN` shows the second.
+- Peers will do for a master that reboots. A tester rebooted two of three, and one beside a dead one, and the region stopped.
 - A lone witness can simply wait for the silent region. That brought back a mended stop, of two masters that reboot beside a liar. The nodes' clocks now stand in.

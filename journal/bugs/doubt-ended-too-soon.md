@@ -12,6 +12,7 @@
 | Two of three are suspended in turn. | Mending the clock dropped the steps. | It takes its peers'. |
 | An upgrade from 0.5.0 while a step is awaited. | The file has no sums, so all regions seemed to have come equally far. | The step counts as one that no region can prove it has had. |
 
+At first each step was allowed all that a region could have missed. One slow answer of a source then excused 14 ms on real processes, so now only steps that are small enough count.
 Masters that did not serve also counted when others compared their steps, and no longer do.
 
 **The cost.** Leased reads and `Now` wait for all regions until `master --settle`, after a region is added to a cluster whose sources have ever stepped, after such an upgrade, and after steps that differ.

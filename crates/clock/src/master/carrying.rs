@@ -15,12 +15,12 @@ use super::far::{COVER_USED, FarRegion, Order};
 use super::leases::{LATELY, LEASE};
 use super::peers::Region;
 use super::source::NEWS_MAX;
-use super::{Master, NEAR, RegionSet, is_near};
+use super::{Master, NEAR, RegionSet, SLEW_PPM, is_near};
 use crate::agreement::{SOURCES_MAX, agreed_by, nth_highest};
 use crate::client::POLL_MAX;
 use crate::message::{Asker, Report};
 use crate::planted::Mistake;
-use crate::{Drift, Estimate};
+use crate::{DRIFT_PPM_MAX, Drift, Estimate};
 
 /// A request waits for as long as the hull is wide, and must still commit within its 5 s.
 const WIDTH_MAX: Span = Span::from_secs(4);
@@ -35,13 +35,22 @@ pub(super) struct Hull {
     pub sampled: Option<(RegionSet, Monotonic)>,
 }
 
+/// A hull as it lay around our own clock. That outlasts a reboot, unless our region has taken its time from elsewhere since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct SavedHull {
+    clock: Timestamp,
+    clocks: Interval,
+}
+
 /// How far a region's clock may lie outside the hulls that were sampled before `since`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Strayed {
     pub(super) by: Span,
-    since: Timestamp,
+    pub(super) since: Timestamp,
     /// It counts until then in any case, since our sources may have had a step that is on its way to the others.
     pub(super) until: Timestamp,
+    /// When it last moved by more than `by` still allows for.
+    pub(super) leapt: Timestamp,
 }
 
 impl Strayed {
@@ -53,6 +62,7 @@ impl Strayed {
             by: nth_highest(nth, said.iter().map(|it| it.by)).unwrap_or_default(),
             since: nth_highest(nth, said.iter().map(|it| it.since)).unwrap_or_default(),
             until: nth_highest(nth, said.iter().map(|it| it.until)).unwrap_or_default(),
+            leapt: nth_highest(nth, said.iter().map(|it| it.leapt)).unwrap_or_default(),
         }
     }
 
@@ -89,7 +99,9 @@ impl Master {
             _ if are_many => {
                 Strayed::like(witnesses, ours.liars).and_by(time.width() * 2 - NEAR, time.middle())
             }
-            Some(far) => Strayed::beside(time.middle(), far, ours.liars),
+            Some(far) => {
+                Strayed { leapt: time.middle(), ..Strayed::beside(time.middle(), far, ours.liars) }
+            }
             None => {
                 let nodes = self.nodes_waiting.values().filter(|it| is_fresh(it, now));
                 let theirs = agreed_by(2, &Vec::from_iter(nodes.map(|it| it.project(now))));
@@ -113,7 +125,9 @@ impl Master {
         self.hull = self.hull.filter(|_| has_run_on);
         if !self.planted.is(Mistake::NeverStrays) {
             let since = strayed.since.min(time.middle());
-            self.strayed = Strayed { since, until: strayed.until.min(since + NEWS_MAX), ..strayed };
+            let (until, leapt) =
+                (strayed.until.min(since + NEWS_MAX), strayed.leapt.min(time.middle()));
+            self.strayed = Strayed { since, until, leapt, ..strayed };
         }
     }
 
@@ -134,8 +148,8 @@ impl Master {
         } else if self.hull.is_none() {
             let peers = self.links.iter().filter(|it| it.peer.region == ours.number);
             let hulls = Vec::from_iter(peers.filter_map(|it| it.far?.hull(now)));
-            let clocks = agreed_by(ours.quorums.time, &hulls).map(estimate);
-            self.hull = clocks.map(|clocks| Hull { clocks, sampled: None });
+            let clocks = agreed_by(ours.quorums.time, &hulls).or_else(|| self.recall_hull(own));
+            self.hull = clocks.map(|it| Hull { clocks: estimate(it), sampled: None });
         }
 
         let age = own.earliest - self.strayed.since;
@@ -144,8 +158,28 @@ impl Master {
         let has_sampled = |it: &FarRegion| it.says(|it| it.sampled.is_some_and(has_us));
         let is_over = own.earliest > self.strayed.until && far.iter().all(has_sampled);
         if self.strayed.by > Span::ZERO && (age > STRAYED_FOR || is_over) {
-            (self.strayed, self.is_unsaved) = (Strayed::default(), true);
+            let leapt = self.strayed.leapt.max(self.strayed.since);
+            (self.strayed, self.is_unsaved) = (Strayed { leapt, ..Strayed::default() }, true);
         }
+    }
+
+    /// For a state that is about to be written.
+    pub(super) fn hull_to_save(&mut self) -> Option<SavedHull> {
+        let clock = self.live_line(self.ticked).and_then(|it| it.read(self.ticked));
+        let new = clock.zip(self.carried_clocks(self.ticked));
+        let new = new.map(|(clock, clocks)| SavedHull { clock: clock.middle(), clocks });
+        self.saved_hull = new.or(self.saved_hull);
+        self.saved_hull
+    }
+
+    /// Only our own clock, with that cover, tells how long ago it was saved. So both sides' drift and slew count.
+    fn recall_hull(&self, own: Interval) -> Option<Interval> {
+        let SavedHull { clock, clocks } = self.saved_hull?;
+        let (least, most) = (own.earliest - clock, own.latest - clock);
+        let slack = most.ppm(2 * (DRIFT_PPM_MAX + SLEW_PPM) + 10) + self.strayed.by + NEAR;
+        let moved = Interval { earliest: clocks.earliest + least, latest: clocks.latest + most };
+        let is_of_this_time = clock >= self.strayed.leapt.max(self.restarted) && most >= Span::ZERO;
+        (is_of_this_time && slack < WIDTH_MAX).then(|| moved.widened(slack))
     }
 
     pub(super) fn carried_clocks(&self, now: Monotonic) -> Option<Interval> {

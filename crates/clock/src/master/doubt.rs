@@ -38,17 +38,39 @@ pub(crate) struct Steps {
     sum: Span,
     /// The size of the last, or zero once every region has had it.
     pub(super) awaited: Span,
-    /// How many it has seen since it last awaited none.
-    in_a_row: u16,
+    run: Run,
+}
+
+/// The steps that it has seen since it last awaited none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Run {
+    count: u16,
+    smallest: Span,
+    /// In measuring them.
+    errors: Span,
+}
+
+impl Run {
+    /// The most of them that a master can have missed, which sees any step over `unseen`.
+    fn hidden_in(self, unseen: Span) -> Span {
+        unseen * i64::from(if self.smallest <= unseen { self.count } else { 0 })
+    }
 }
 
 impl Steps {
     /// Returns whether it counts.
-    pub fn add(&mut self, step: Span) -> bool {
+    pub fn add(&mut self, step: Span, error: Span) -> bool {
         self.slipped += step;
         let counts = self.slipped.abs() > HELD_MAX;
         if counts {
-            self.in_a_row = if self.is_awaited() { self.in_a_row.saturating_add(1) } else { 1 };
+            let size = self.slipped.abs();
+            let Run { count, smallest, errors } =
+                if self.is_awaited() { self.run } else { Run { smallest: size, ..Run::default() } };
+            self.run = Run {
+                count: count.saturating_add(1),
+                smallest: smallest.min(size),
+                errors: errors + error,
+            };
             self.sum += self.slipped;
             self.awaited = std::mem::take(&mut self.slipped).abs();
             self.travel += self.awaited;
@@ -70,7 +92,11 @@ impl Steps {
                 .min()
                 .filter(|_| awaited.len() >= honest)
                 .unwrap_or_default(),
-            in_a_row: said.iter().map(|it| it.in_a_row).min().unwrap_or_default(),
+            run: Run {
+                count: said.iter().map(|it| it.run.count).min().unwrap_or_default(),
+                smallest: said.iter().map(|it| it.run.smallest).max().unwrap_or_default(),
+                errors: said.iter().map(|it| it.run.errors).min().unwrap_or_default(),
+            },
         }
     }
 
@@ -162,7 +188,7 @@ impl Master {
     }
 
     fn has_had_our_steps(&self, region: &FarRegion, now: Monotonic) -> bool {
-        let Steps { travel, sum, awaited, in_a_row, .. } = self.source.steps;
+        let Steps { travel, sum, awaited, run, .. } = self.source.steps;
         let Some((own, unseen)) = self.source.time(now).zip(self.source.unseen(now)) else {
             return false;
         };
@@ -176,11 +202,12 @@ impl Master {
                 && gap(own, theirs).is_none()
                 && own.width() + theirs.width() < awaited
         };
-        // Either may have missed or mismeasured each step that the other has seen.
+        // Either may have mismeasured each step, and missed those of the other's that are small enough.
         let ends_alike = |it: &FarReport| {
-            let each = unseen + it.unseen.unwrap_or_default();
-            let steps = i64::from(in_a_row.max(it.steps.in_a_row).max(1));
-            (it.steps.sum - sum).abs() <= HELD_MAX + each * steps
+            let theirs = it.unseen.unwrap_or_default();
+            let missed = run.hidden_in(theirs) + it.steps.run.hidden_in(unseen);
+            let errors = HELD_MAX + run.errors + it.steps.run.errors;
+            (it.steps.sum - sum).abs() <= errors + missed.max(unseen).max(theirs)
         };
         let is_alike = |it: &FarReport| (it.offset - self.source.offset).abs() <= OFFSETS_APART_MAX;
         match self.planted.is(Mistake::TrustsLikeOffsets) {
@@ -226,7 +253,7 @@ impl Master {
 fn small_steps_add_up_and_a_step_that_is_undone_still_counts() {
     let after = |micros: &[i64]| {
         let mut steps = Steps::default();
-        micros.iter().for_each(|&it| _ = steps.add(Span::from_micros(it)));
+        micros.iter().for_each(|&it| _ = steps.add(Span::from_micros(it), Span::ZERO));
         (steps.travel.as_micros(), steps.awaited.as_micros())
     };
     assert_eq!(after(&[400, -400, 400]), (0, 0));

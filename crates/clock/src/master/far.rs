@@ -11,7 +11,7 @@ use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use super::leases::{LATELY, LEASE, RegionSet};
 use super::peers::Region;
-use super::{Master, SLEW_PPM, Voters, retired};
+use super::{Master, SLEW_PPM, retired};
 use crate::agreement::{agreed_by, nth_highest};
 use crate::estimate::gap;
 use crate::message::{Far, FarReport};
@@ -315,7 +315,7 @@ impl Master {
         };
         let heard = far.iter().map(|it| it.number).filter(answers);
         let heard = heard.chain([self.region()]).collect();
-        self.leases.voters = Voters::only(self.leases.voters.current().and(heard));
+        self.leases.voters.release(self.leases.voters.current().without(heard));
     }
 
     /// Books what a quorum of the heard regions proves that we have strayed from them, no faster than the clock can

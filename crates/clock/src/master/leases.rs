@@ -138,7 +138,7 @@ impl Leases {
 
     /// A region that is retired has no node left that could answer.
     pub fn keep_only(&mut self, all: RegionSet) {
-        self.voters.change_to(self.voters.current().and(all));
+        self.voters.keep_only(all);
         self.listed.retain(|&region, _| all.contains(region));
         self.samples.retain(|&region, _| all.contains(region));
     }

@@ -136,6 +136,7 @@ pub struct Master {
     voters_alike: Option<(RegionSet, Monotonic)>,
     hull: Option<carrying::Hull>,
     hull_on_disk: Option<carrying::Hull>,
+    saved_hull: Option<carrying::SavedHull>,
     strayed: Strayed,
     order: Option<far::Order>,
     /// How far other regions' offsets are from ours. `None` in doubt.
@@ -190,8 +191,17 @@ impl Master {
     /// `saved` is `None` if its file is missing or damaged.
     pub fn new(mut options: MasterOptions, saved: Option<Saved>, now: Monotonic) -> Self {
         assert_eq!(options.validate(), Ok(()));
-        let Saved { ceiling, host, restarted, offset, steps, leases, strayed, running } =
-            saved.unwrap_or_default();
+        let Saved {
+            ceiling,
+            host,
+            restarted,
+            offset,
+            steps,
+            leases,
+            strayed,
+            hull: saved_hull,
+            running,
+        } = saved.unwrap_or_default();
         let running = running.filter(|it| it.boot == options.boot);
         let running =
             running.and_then(|it| Some(Running { line: it.line.resumed(now, ceiling)?, ..it }));
@@ -219,6 +229,7 @@ impl Master {
             voters_alike: None,
             hull,
             hull_on_disk: hull,
+            saved_hull,
             strayed,
             order: None,
             offsets_apart: None,
@@ -366,6 +377,7 @@ impl Master {
             steps: self.source.steps,
             leases: Some(self.leases.write(self.ticked)),
             strayed: self.strayed,
+            hull: self.hull_to_save(),
             running: self.line.map(|line| Running {
                 boot: self.options.boot,
                 line,

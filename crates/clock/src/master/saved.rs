@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Span, Timestamp};
 
-use super::carrying::{Hull, Strayed};
+use super::carrying::{Hull, SavedHull, Strayed};
 use super::doubt::Steps;
 use super::leases::{Samples, SavedLeases};
 use super::line::Line;
@@ -24,6 +24,7 @@ pub struct Saved {
     pub(super) steps: Steps,
     pub(super) leases: Option<SavedLeases>,
     pub(super) strayed: Strayed,
+    pub(super) hull: Option<SavedHull>,
     pub(super) running: Option<Running>,
 }
 

@@ -128,7 +128,12 @@ impl Master {
 
     fn set_clock(&mut self, proposal: Proposal, now: Monotonic) {
         let time = proposal.time.project(now).middle();
-        self.prepare_to_leap(proposal.time.project(now), proposal.strayed, now);
+        let leapt = if proposal.is_restart { time } else { proposal.strayed.leapt };
+        self.prepare_to_leap(
+            proposal.time.project(now),
+            Strayed { leapt, ..proposal.strayed },
+            now,
+        );
         self.line = Some(Line::new(now, time));
         self.source.take_over(proposal.offset, proposal.doubts);
         self.source.steps = proposal.steps;
@@ -204,6 +209,7 @@ impl Master {
                     (time.latest - ours.earliest).max(ours.latest - time.earliest);
             }
             let mut strayed = Strayed::beside(it.time.interval.middle(), kept, ours.liars);
+            strayed.leapt = it.time.interval.middle();
             if self.has_served() {
                 strayed.until = time.latest + NEWS_MAX;
             }

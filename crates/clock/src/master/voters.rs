@@ -19,11 +19,13 @@ pub(crate) struct Voters {
     /// Any set from the one to the other may be in use.
     fewest: RegionSet,
     most: RegionSet,
+    /// Those that an operator has stated to be down, and that have not been heard since. They are in none of the three.
+    released: RegionSet,
 }
 
 impl Voters {
     pub fn only(set: RegionSet) -> Self {
-        Self { current: set, fewest: set, most: set }
+        Self { current: set, fewest: set, most: set, released: RegionSet::default() }
     }
 
     pub fn current(self) -> RegionSet {
@@ -36,11 +38,29 @@ impl Voters {
     }
 
     pub fn change_to(&mut self, set: RegionSet) {
-        *self = Self::only(set).beside(*self);
+        *self = Self { released: self.released.without(set), ..Self::only(set) }.beside(*self);
+    }
+
+    pub fn keep_only(&mut self, all: RegionSet) {
+        self.released = self.released.and(all);
+        self.change_to(self.current.and(all));
+    }
+
+    /// By an operator's word, no other set is in use.
+    pub fn release(&mut self, down: RegionSet) {
+        *self = Self { released: self.released.or(down), ..Self::only(self.current.without(down)) };
+    }
+
+    fn closed(self) -> Self {
+        Self { fewest: self.current, most: self.current, ..self }
     }
 
     fn beside(self, other: Self) -> Self {
-        Self { fewest: self.fewest.and(other.fewest), most: self.most.or(other.most), ..self }
+        Self {
+            fewest: self.fewest.and(other.fewest),
+            most: self.most.or(other.most).without(self.released),
+            ..self
+        }
     }
 
     pub fn are_a_quorum(self, heard: RegionSet) -> bool {
@@ -57,7 +77,8 @@ impl Voters {
 
     /// It takes a quorum of these masters to leave a region out of the range, or to count on it.
     fn borne_out(said: &[Self], quorum: usize) -> Option<Self> {
-        let named = said.iter().fold(RegionSet::default(), |all, it| all.or(it.most));
+        let named =
+            said.iter().fold(RegionSet::default(), |all, it| all.or(it.most).or(it.released));
         let having = |set: fn(&Self) -> RegionSet, least: usize| {
             let count = |region| said.iter().filter(|it| set(it).contains(region)).count();
             named.iter().filter(|&it| count(it) >= least).collect()
@@ -67,6 +88,7 @@ impl Voters {
             current: having(|it| it.current, undenied),
             fewest: having(|it| it.fewest, quorum),
             most: having(|it| it.most, undenied),
+            released: having(|it| it.released, quorum),
         })
     }
 }
@@ -81,6 +103,21 @@ impl Master {
         self.leases.voters.change_to(current.or(holders));
     }
 
+    /// A region that is added or returns would otherwise go on counting one that the others do without.
+    fn take_over_releases(&mut self, regions: &[Region]) {
+        let voters = &mut self.leases.voters;
+        let silent = regions[1..].iter().filter(|it| it.reports.is_empty()).map(|it| it.number);
+        let silent = voters.most.and(silent.collect());
+        for far in &regions[1..] {
+            let said = Vec::from_iter(far.reports.iter().map(|it| it.voters));
+            let Some(theirs) = Voters::borne_out(&said, far.quorums.time) else { continue };
+            let down = theirs.released.and(silent);
+            let [current, fewest, most] =
+                [voters.current, voters.fewest, voters.most].map(|it| it.without(down));
+            *voters = Voters { current, fewest, most, released: voters.released.or(down) };
+        }
+    }
+
     /// Our own region comes first in `regions`.
     pub(super) fn follow_voters(&mut self, regions: &[Region], now: Monotonic) {
         if !self.has_served() {
@@ -90,6 +127,7 @@ impl Master {
             self.leases.voters = ours.unwrap_or(self.leases.voters);
         }
         self.leases.keep_only(self.all_regions());
+        self.take_over_releases(regions);
         let current = self.leases.voters.current;
         let voting = || regions.iter().filter(|it| current.contains(it.number));
         let are_alike =
@@ -100,11 +138,12 @@ impl Master {
         let has_closed = self.voters_alike.is_some_and(|it| now >= it.1 + QUIET);
         // One that does not reach all voters has that from one that does.
         let says_so = |region: &Region| {
-            let has_closed = region.count(|it| it.has_served && it.voters == Voters::only(current));
+            let has_closed = region
+                .count(|it| it.has_served && [it.voters.fewest, it.voters.most] == [current; 2]);
             region.number != regions[0].number && has_closed >= region.quorums.time
         };
         if has_closed || voting().any(says_so) || self.planted.is(Mistake::CountsTheNewestRegions) {
-            self.leases.voters = Voters::only(current);
+            self.leases.voters = self.leases.voters.closed();
             return;
         }
         for far in voting().filter(|it| it.number != regions[0].number) {
@@ -124,7 +163,7 @@ fn a_quorum_of_a_range_is_one_of_each_set_in_it() {
         let each = || sets().filter(|&it| is_within(fewest, it) && is_within(it, most));
         for heard in sets() {
             let is_of_each = each().all(|it| it.len() == 0 || heard.is_quorum_of(it));
-            assert_eq!(Voters { current: most, fewest, most }.are_a_quorum(heard), is_of_each);
+            assert_eq!(Voters { fewest, ..Voters::only(most) }.are_a_quorum(heard), is_of_each);
         }
     }
 }

@@ -113,6 +113,48 @@ fn its_masters_may_restart_reboot_or_lose_their_disks_meanwhile() -> Ending {
 }
 
 #[test]
+fn most_of_its_masters_may_reboot_or_one_beside_a_dead_one() -> Ending {
+    for (dead, rebooted) in [(None, 4..6), (Some(4), 5..6)] {
+        let mut run = begin(2, None)?;
+        run.cut_off(hosts(1), secs(1_000));
+        run.race(0, 1);
+        run.watch(&[1], secs(200))?;
+        dead.inspect(|&it| run.masters.stop(it));
+        run.reboot(rebooted);
+        run.run_for(secs(15))?;
+        assert_under(run.watch(&[1], secs(200))?, 1_000);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_region_that_joins_a_released_one_does_without_the_lost_one_too() -> Ending {
+    for is_added in [true, false] {
+        let mut run = begin(3, None)?;
+        if is_added {
+            run.retire_region(2);
+            (0..9).for_each(|it| run.masters.reload(it));
+            run.run_for(secs(15))?;
+        }
+        hosts(0).chain(hosts(2)).for_each(|it| run.masters.reboot(it));
+        run.run_for(secs(15))?;
+        run.masters.release();
+        run.run_for(secs(5))?;
+        if is_added {
+            run.add_region(2);
+            hosts(1).for_each(|it| run.masters.reload(it));
+        } else {
+            hosts(2).for_each(|it| run.masters.start(it));
+        }
+        run.run_for(secs(30))?;
+        assert_under(run.watch(&[1, 2], secs(60))?, 40);
+        hosts(0).for_each(|it| run.masters.start(it));
+        run.recover_within(secs(15))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn one_liar_neither_shortens_nor_lengthens_that_wait() -> Ending {
     for lie in [-3_600_000, -80, 80, 3_600_000] {
         let mut run = begin(2, None)?;

@@ -303,7 +303,13 @@ fn steps_that_differ_between_regions_leave_the_doubt() -> Ending {
             run.step_sources(hosts(1), millis(second));
             run.run_for(secs(10))?;
         }
-        run.run_for(secs(120))?;
+        // A few slow answers of the sources could hide less than the smallest step.
+        let reach = run.masters.hosts[0].source.reach;
+        let slow = micros(steps[0].0.min((steps[0].0 - steps[0].1).abs()) * 80);
+        for reach in [(slow, slow), reach] {
+            run.masters.hosts.iter_mut().for_each(|it| it.source.reach = reach);
+            run.run_for(secs(60))?;
+        }
         assert!((0..6).all(|it| run.masters.status(it).unwrap().awaits_step), "{steps:?}");
     }
     Ok(())
