@@ -275,9 +275,10 @@ impl Peers {
         (beyond(lag, trip) + beyond(backlog, trip)).max(lasting - trip * 2)
     }
 
-    /// A transfer that has been undecided for longer waits for a group that is stopped or far behind.
-    pub fn stuck_after(&self, turn: &Turn) -> Span {
-        (turn.profile.silence + self.links.lags.usual()) * 2
+    /// A transfer that has been undecided for longer waits for a group that has stopped.
+    /// An overloaded one is quicker than this, and its callers must stay in their windows.
+    pub fn stuck_after(&self) -> Span {
+        timing::DELAY_HOPELESS + self.links.lags.usual() * 2
     }
 
     /// How much longer than usual a leader takes to answer what it must first commit.

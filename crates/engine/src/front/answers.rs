@@ -69,7 +69,8 @@ impl Front {
                 }
                 return self.calls.watch(id);
             }
-            Answer::Stuck(_) => return self.set_call_aside(lane, id, group),
+            Answer::Stuck(_) if asking.unanswered > 1 => return,
+            Answer::Stuck(_) => return self.set_call_aside(lane, id),
             Answer::Blocked(stamp) => {
                 lane.turn.counters.reads_moved_back += 1;
                 call.has_moved_back = true;
@@ -168,17 +169,17 @@ impl Front {
 
     /// If there is no room for it, it ends now as it would have at its deadline.
     #[cold]
-    fn set_call_aside(&mut self, lane: &mut Lane, id: CallId, group: GroupId) {
+    fn set_call_aside(&mut self, lane: &mut Lane, id: CallId) {
         let kept = self.started();
         let Some(call) = self.calls.get(id) else { return };
         let Some(seat) = call.window.as_mut().filter(|it| !self.admission.is_aside(**it)) else {
             return;
         };
-        if self.admission.set_aside(lane.turn.now, (seat, call.token), group, kept) {
+        if self.admission.set_aside(lane.turn.now, (seat, call.token), kept) {
             lane.turn.counters.set_aside += 1;
         } else if !call.request.writes() {
             self.fail(lane, id, Overload::SlowLeader.refusal().into());
-        } else if lane.turn.now - call.arrived > lane.peers.stuck_after(&lane.turn) {
+        } else if lane.turn.now - call.arrived > lane.turn.profile.silence * 2 {
             self.fail(lane, id, Failure::Unknown);
         }
     }

@@ -86,7 +86,7 @@ impl Stage {
     }
 
     /// `send` is called in each millisecond, and returns the calls that need nothing of a stopped group.
-    /// From 2 s after the fault on, each of those must be quick.
+    /// From 3 s after the fault on, each of those must be quick.
     fn assert_unhindered(
         &mut self,
         seconds: i64,
@@ -99,7 +99,7 @@ impl Stage {
         }
         self.world.run_for(SECOND)?;
         let calls = healthy.iter().map(|&it| &self.world.calls()[it]);
-        let calls = Vec::from_iter(calls.filter(|it| it.start - self.hung_at > SECOND * 2));
+        let calls = Vec::from_iter(calls.filter(|it| it.start - self.hung_at > SECOND * 3));
         let late = Vec::from_iter(calls.iter().filter(|it| !is_quick(it)));
         let first = late.first().map(|it| (&it.request, it.reply()));
         assert!(late.is_empty(), "{} of {} were late, first {first:?}", late.len(), calls.len());
@@ -125,7 +125,7 @@ fn a_stopped_group_does_not_get_its_lanes_other_groups_refused() -> Result<(), V
     let mut stage = Stage::new(None)?;
     let (stopped, healthy) = (stage.groups(true), stage.groups(false));
     stage.hang();
-    stage.assert_unhindered(5, |stage| {
+    stage.assert_unhindered(6, |stage| {
         let requests = [stage.payment(&stopped, &stopped), stage.payment(&healthy, &healthy)];
         vec![requests.map(|it| stage.ask(it))[1]]
     })?;
@@ -146,7 +146,7 @@ fn reads_of_a_wallet_that_a_stopped_group_was_paying_keep_out_no_other_reads()
         stage.ask(payment);
     }
     let mut blocked = vec![];
-    stage.assert_unhindered(6, |stage| {
+    stage.assert_unhindered(7, |stage| {
         blocked.push(stage.ask(read_of(merchant)));
         let pair = [merchant, stage.wallet_in(&[group])].into_iter().collect();
         stage.ask(Request::Balances { wallets: pair, at: ReadAt::Strong });

@@ -264,8 +264,10 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     pub(super) fn is_stuck(&self, slot: Slot, at: Timestamp) -> bool {
         let (turn, oldest) = (&*self.lane.turn, self.leadership.escrow.oldest_claim(slot));
-        let long_ago = self.lane.order.proved_past(turn) - self.lane.peers.stuck_after(turn);
+        let long_ago = self.lane.order.proved_past(turn) - self.lane.peers.stuck_after();
         oldest.is_some_and(|stamp| stamp <= at.min(long_ago))
+            // Otherwise the wait may be for this group's own load.
+            && self.leadership.backlog(turn.now) < turn.profile.silence
     }
 
     fn tell_if_stuck(&mut self, caller: Caller, at: Timestamp, query: &Query) {

@@ -387,23 +387,20 @@ impl<T> Admission<T> {
         seat.window == self.aside
     }
 
-    /// The leader of `group` has done what it can, and the request waits for some other group. It says no more of
+    /// Its leaders have done what they can, and the request waits for some other group. It says no more of
     /// any leader's load, so it leaves its window. All such requests get half of the room that the others leave.
     /// Returns false if this one gets none.
     pub fn set_aside(
         &mut self,
         now: Monotonic,
         (seat, token): (&mut Seat, TokenId),
-        group: GroupId,
         kept: usize,
     ) -> bool {
         let room = self.requests_max.saturating_sub(kept + self.all.queued);
         let per_room = if self.is_light(token) { HELD_PER_ROOM } else { 1 };
         let has_room = self.windows[self.aside.index()].under_way() < room * per_room;
         let window = &mut self.windows[seat.window.index()];
-        if seat.window.group() == group {
-            window.count_finished(now, seat.weight(), self.profile.admitted_latency);
-        }
+        window.count_finished(now, seat.weight(), self.profile.admitted_latency);
         if has_room {
             window.abandon(seat.weight());
             seat.window = self.aside;

@@ -405,7 +405,7 @@ fn reads_that_wait_for_one_wallet_keep_out_none_of_their_groups_other_reads() {
         // One is answered at once, and the other is of the blocked wallet.
         (0..2).for_each(|_| admission.start(now, read, 0));
         admission.finish(now, read, 0);
-        assert!(admission.set_aside(now, (&mut { read }, 0), 0, 0));
+        assert!(admission.set_aside(now, (&mut { read }, 0), 0));
     }
 }
 

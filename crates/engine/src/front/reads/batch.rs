@@ -116,6 +116,10 @@ pub struct Batch {
     known: Vec<Known>,
     pub slices: Vec<GroupSlice>,
     pub leaving: Vec<Leaving>,
+    /// By place, as far as it goes: whether its leader has said that it waits for another group.
+    is_stuck: Vec<bool>,
+    /// The reads of those places, while they also wait for other wallets.
+    stuck_reads: Vec<u16>,
 }
 
 impl Numbered for Box<Batch> {
@@ -150,6 +154,8 @@ impl Batch {
         self.places.clear();
         self.slices.clear();
         self.leaving.clear();
+        self.is_stuck.clear();
+        self.stuck_reads.clear();
     }
 
     #[inline(always)]
@@ -305,6 +311,29 @@ impl Batch {
         let uses =
             successors(last.and_then(|it| use_at(it.last_use)), move |it| use_at(it.previous));
         uses.map(|it| it.read)
+    }
+
+    pub fn mark_stuck(&mut self, (group, place): (GroupId, u16)) {
+        let reads = Vec::from_iter(self.reads_of((group, place)));
+        self.is_stuck.resize(self.places.len(), false);
+        if !reads.is_empty() && !std::mem::replace(&mut self.is_stuck[usize::from(place)], true) {
+            self.stuck_reads.extend(reads);
+        }
+    }
+
+    #[inline(always)]
+    pub fn has_stuck_reads(&self) -> bool {
+        !self.stuck_reads.is_empty()
+    }
+
+    /// Those that lack only stuck wallets. One that still waits for a slow leader must keep its place in a window.
+    #[cold]
+    pub fn take_stuck_reads(&mut self) -> Vec<u16> {
+        let is_awaited = |place: usize| self.places[place].slice != NONE && !self.is_stuck[place];
+        let (waiting, stuck) =
+            self.stuck_reads.iter().partition(|&&it| self.places_of(it).any(is_awaited));
+        self.stuck_reads = waiting;
+        stuck
     }
 
     #[inline(always)]

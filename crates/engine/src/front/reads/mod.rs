@@ -243,9 +243,7 @@ impl Front {
             (Answer::Stuck(places), place) => {
                 let slices = batch.slices.iter_mut().filter(|it| it.part.group == group);
                 slices.for_each(|it| it.is_stuck = true);
-                for place in places.iter().copied().chain(place) {
-                    self.set_reads_aside(lane, id, (group, place));
-                }
+                places.iter().copied().chain(place).for_each(|it| batch.mark_stuck((group, it)));
             }
             (Answer::NotLeader | Answer::Again, _) => {
                 let arrived = batch.arrived;
@@ -267,13 +265,16 @@ impl Front {
         self.finish_reads(lane, id, &answered);
         answered.clear();
         self.reads.answered = answered;
+        self.set_reads_aside(lane, id);
     }
 
-    /// Those for which there is no room are refused.
-    #[cold]
-    fn set_reads_aside(&mut self, lane: &mut Lane, id: CallId, (group, place): (GroupId, u16)) {
-        let Some(batch) = self.reads.batches.get(id) else { return };
-        for read in Vec::from_iter(batch.reads_of((group, place))) {
+    /// For the reads that now lack only stuck wallets. Those for which there is no room are refused.
+    #[inline]
+    fn set_reads_aside(&mut self, lane: &mut Lane, id: CallId) {
+        let Some(batch) = self.reads.batches.get(id).filter(|it| it.has_stuck_reads()) else {
+            return;
+        };
+        for read in batch.take_stuck_reads() {
             let kept = self.started();
             let Some(batch) = self.reads.batches.get(id) else { return };
             let Admitted { window: Some(seat), token, .. } = &mut batch.admitted[usize::from(read)]
@@ -281,7 +282,7 @@ impl Front {
                 continue;
             };
             if self.admission.is_aside(*seat) {
-            } else if self.admission.set_aside(lane.turn.now, (seat, *token), group, kept) {
+            } else if self.admission.set_aside(lane.turn.now, (seat, *token), kept) {
                 lane.turn.counters.set_aside += 1;
             } else {
                 self.fail_read(lane, (id, read), Overload::SlowLeader.refusal().into());
@@ -425,7 +426,7 @@ impl Front {
                 failed.extend(overdue(lane, life).map(|failure| ((batch.id, read), failure)));
             }
             // A failover is over sooner.
-            if lane.turn.now - batch.arrived > lane.peers.stuck_after(&lane.turn) {
+            if lane.turn.now - batch.arrived > lane.turn.profile.silence * 2 {
                 blame_stopped(lane, &mut self.admission, batch);
             }
             if batch.stage == Stage::Asking && resent < resends_max {
