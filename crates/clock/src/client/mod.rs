@@ -26,6 +26,7 @@ use rand::{Rng, SeedableRng};
 use crate::agreement::{Agreement, SOURCES_MAX, agree, agreed_by, agreed_offset};
 use crate::estimate::{gap, is_narrow};
 use crate::master::UNSEEN_MAX;
+use crate::message::Asker;
 use crate::ntp::{Dropped, Key, Reject};
 use crate::planted::{Mistake, Planted};
 use crate::recent::{APART_MAX, Recent};
@@ -108,6 +109,10 @@ impl ClientOptions {
     /// How long a sample is used.
     pub fn window(&self) -> Span {
         self.poll * self.window_polls as i64
+    }
+
+    fn longest_round(&self) -> Span {
+        self.poll.ppm(1_000_000 + 10_000 * i64::from(self.jitter_percent))
     }
 
     /// Says what is wrong with options on which [`Client::new`] would panic.
@@ -228,7 +233,11 @@ impl Client {
             self.sources.iter().position(is_due)?
         };
         let used_for = self.options.window() * 2 + FRESH;
-        let asker = self.options.machine.zip(self.read(now).ok().map(|it| it.interval));
+        let asker = self.options.machine.zip(self.agreed).map(|(machine, it)| Asker {
+            machine,
+            clock: it.estimate.project(now),
+            is_serving: it.read(now).is_ok(),
+        });
         Some((place, self.sources[place].request(self.rng.random(), used_for, asker, now)))
     }
 
@@ -280,7 +289,15 @@ impl Client {
         self.counter = now;
     }
 
+    /// An agreement expires with its oldest sample. So while no answers come, it is made anew of ever younger ones.
+    fn outlast_silence(&mut self, now: Monotonic) {
+        let Some(last) = self.agreed.filter(|it| it.estimate.at <= self.last_round) else { return };
+        self.agree(now);
+        self.agreed.iter_mut().for_each(|it| it.stale_from = it.stale_from.min(last.stale_from));
+    }
+
     fn begin_round(&mut self, now: Monotonic) {
+        self.outlast_silence(now);
         let poll = self.options.poll;
         let period = if self.read(now).is_ok() {
             self.retry = RETRY_MIN.min(poll);
@@ -300,7 +317,8 @@ impl Client {
     }
 
     fn agree(&mut self, now: Monotonic) {
-        self.sources.iter_mut().for_each(|it| it.expire(now - self.options.window()));
+        let (since, round) = (now - self.options.window(), self.options.longest_round());
+        self.sources.iter_mut().for_each(|it| it.expire(since, since + round));
         let heard = self.heard_since(NEVER, now);
         let intervals: Vec<_> = heard.iter().map(|it| it[0]).collect();
         let agreement = agree(&intervals, self.quorums().time - 1);

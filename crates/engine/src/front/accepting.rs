@@ -27,7 +27,7 @@ impl Front {
             let RequestTime { seen, deadline, .. } = requests.time_of(conditions);
             let own =
                 lane.order.clock.ok().filter(|own| seen < own.latest && counter <= deadline)?;
-            (!lane.order.is_cut_off).then(|| (own.latest + (deadline - counter), seen))
+            lane.order.is_abreast().then(|| (own.latest + (deadline - counter), seen))
         };
         let (mut last, may_any_lag) = (None, lane.peers.links.lags.any_unbearable(now));
         for (ticket, (request, conditions)) in (requests.first_ticket..).zip(requests.small.iter())
@@ -178,7 +178,7 @@ impl Front {
         };
         self.admission.start(lane.turn.now, seat, token);
         let admitted = Admitted { ticket, token, deadline, seen, window: Some(seat) };
-        if let Some(small) = SmallRequest::of(&request) {
+        if let Some(small) = SmallRequest::of(&request).filter(|_| lane.order.is_abreast()) {
             return self.add_single(lane, admitted, small);
         }
         let past = read_at(&request).filter(|&at| at < lane.order.proved_past(&lane.turn));
