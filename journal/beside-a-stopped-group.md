@@ -26,6 +26,20 @@ A read counts as healthy only if no transfer for a stopped group ever named its 
 [The bug's entry](bugs/stopped-group-sheds-healthy-ones.md) lists the causes. The first needs a lane that leads several groups, so the run at full size did not have it.
 The load generator's backlog holds a whole deadline's requests up to 105,000 a second for each sender. That run had 133,000, so it was full only if over 79% waited, which we cannot rule out for seconds 353 and 354.
 
+## A wrong guess
+At first a Prepare counted as stuck after 0.8 s, and a read left its window as soon as one of its wallets was. But an overloaded leader's Prepares are that old too, so its callers escaped their windows.
+We counted the seeds in which [a kill far above the capacity](starved-nodes.md#on-the-release-build) made the cluster collapse, at 34,000/s:
+
+| design | of 8 seeds |
+|---|---|
+| Before | 2 |
+| Stuck after 0.8 s, with a message for each wallet | 8 |
+| A message for each slice, and only reads that lack nothing else | 5 |
+| The same with no read set aside | 3 |
+| **The same, stuck after 1.5 s** | 2, and 4 after a merge |
+
+So the reads that were blocked in the first 1.5 s can fill a window until they are sent again, which is up to 3 s after the fault.
+
 ## What we did not take
 - **A mask of groups in every frame's header.** It costs each frame eight bytes, and groups would share bits.
 - **Refusing every read of a blocked wallet at once.** A caller that does not retry would then fail in each failover across regions.

@@ -70,4 +70,22 @@ The next two points were not measured again.
 - A processor that is simply slower looks like a hot group, so a lane's only group stays on it.
 
 ## On the release build
-The outside check of a starved leader had passed once. At `8df1100e` it failed twice in two runs on an otherwise idle host: 99,065 and 164,212 requests were missed over 5 s after the fault, although the node led nothing by then. The cause is not traced.
+The outside check of a starved leader had passed once. At `8df1100e` it failed twice in two runs on an otherwise idle host: 99,065 and 164,212 requests were missed over 5 s after the fault, although the node led nothing by then.
+
+**The survivors had almost no room.** Two of the starved node's three groups go to one peer, as they do after a kill. That peer's only lane then leads five, its core is full, and it refuses as `full`.
+At 400,000/s it confirmed about 103,000 transfers a second whichever the fault, and a kill missed requests too. So the check's 350,000/s is within about a tenth of what five nodes carry, and less on a slower day.
+A starved leader leaves a longer backlog than a dead one, since it takes a second or two to give up. That drains slowly or not at all, and the Rust client then gives up the excess.
+
+The simulator shows the same on six nodes of one core, with dear work. These are the requests missed in 14 s, with stops of 20 ms in each 30:
+
+| transfers a second | 21,000 | 24,200 | 25,000 | 25,700 | 28,000 |
+|---|---|---|---|---|---|
+| killed | 0 | 0 | 0 | 10,796 | 42,977 |
+| starved | 0 | 0 | 12,933 | 31,809 | 75,813 |
+
+So there a starved leader costs more than a dead one only in the last few percent of the capacity. `known_bug_a_starved_leader_costs_requests_if_its_peers_have_little_room` searches for that rate.
+One cost that only a starved node caused [is mended](bugs/late-peer-makes-requests-dear.md). The simulator does not charge for it, and the host was too busy to measure it on real processes.
+Sending a full node's callers through its neighbour should add room. We have no measurement of that either, and left it out.
+
+**Far above the capacity, a kill can stop nearly everything.** At 38,000/s, five seeds of eight fell from about 25,000 confirmed a second to next to nothing, until the load ended. That was before these changes.
+The clients then sent 205,000 to 228,000 tries a second for 76,000 requests, and the nodes refused most. We infer that they moved their work from one late node to the next, which takes no budget. The test is `known_bug_an_overloaded_cluster_can_collapse_when_a_node_dies`.

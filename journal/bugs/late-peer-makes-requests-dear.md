@@ -10,4 +10,6 @@
 
 **Test.** `requests_cost_no_more_once_a_starved_node_leads_nothing` counts `requests_unpacked`.
 
+**Not shown.** That this was the whole of the 8 s. The host was too busy to measure the gain.
+
 **Cost.** 16 bytes for each group in each lane.

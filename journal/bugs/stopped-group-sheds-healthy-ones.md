@@ -18,3 +18,4 @@ The client's retries take turns by the kind of failure, and an item counts again
 **Tests.** The four in `crates/sim/tests/load/stopped_group.rs`, `an_overloaded_payee_holds_back_no_other_transfers_of_its_payers` and `retries_for_a_stopped_group_leave_some_budget_for_others`.
 
 **Cost.** Two new messages, sent only beside a backlog. Blocked requests get half of a lane's free room. Beyond that a read is refused as `slow_leader` at once, and a capture ends `unknown` before its 5 s are over.
+Healthy reads can still be held up for the first 3 s.
