@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 use crate::backup::restore;
 use crate::half_applied::{put_back_before, start_with_groups_apart, write_off};
-use crate::harness::{Cluster, Ran, assert_sound, meridian, nanos};
+use crate::harness::{Cluster, Ran, assert_sound, meridian, nanos, small};
 
 /// A folder with a pair of keys.
 struct Office(TempDir);
@@ -176,6 +176,35 @@ fn a_payment_that_a_rollback_has_lost_is_not_proved_absent_before_that_is_accept
     assert!(!is_proved_absent_after_a_rollback(true));
 }
 
+/// The sealer reaches one node, which has no replica of either group.
+#[test]
+fn a_lost_payment_is_not_proved_absent_although_the_sealer_hears_of_no_disagreement() {
+    let (mut layout, office) = (small(), Office::new());
+    layout.nodes = 7;
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(200, 100);
+    let topology = cluster.fleet.cluster().topology();
+    let nodes_of = |wallet| &topology.placement[topology.sharding.group_of(wallet) as usize].wanted;
+    let shared =
+        |&payee: &u64| nodes_of(payee).iter().filter(|it| nodes_of(1).contains(it)).count();
+    let payee = (2..=200).find(|it| shared(it) <= 1).unwrap();
+    let old = Vec::from_iter(nodes_of(1).iter().map(|it| format!("node{it}")));
+    let other = (0..).find(|it| [1, payee].iter().all(|&of| !nodes_of(of).contains(it))).unwrap();
+    office.seal(&cluster, "").succeeds();
+    let paid = put_back_before(&mut cluster, &old, |it| it.pay(2, &[(1, -9), (payee, 9)]));
+
+    let mut file = cluster.fleet.cluster().clone();
+    let hidden = (0..).zip(&mut file.nodes).filter(|it| it.0 != other);
+    hidden.for_each(|(_, node)| node.api.host = "127.2.0.99".into());
+    let path = cluster.folder().join("narrow.toml");
+    fs::write(&path, file.to_text().unwrap()).unwrap();
+    let (seals, key, path) = (office.path("seals"), office.path("key"), path.display());
+    meridian(&format!("seal --seals {seals} --key-file {key} --timeout 2m --cluster {path}"))
+        .succeeds();
+    let receipt = office.receipt(&format!("--owner 1 --id 2 --valid-until {}", paid.timestamp));
+    receipt.fails(1, "may lack outcomes");
+}
+
 /// The cluster is then just as if the payment had never been sent.
 #[test]
 #[should_panic(expected = "it is proved absent")]
@@ -215,14 +244,15 @@ fn after_a_restore_the_doubt_covers_how_far_the_old_ledger_was_ahead() {
     assert_doubt_covers_a_lost_payment(true);
 }
 
-/// The backup's writer, its store and its ledger were all an hour ahead, and so none shows a lead.
+/// The backup's writer and its ledger were both an hour ahead, and so no lead shows. A copy has lost its files' dates.
 #[test]
 fn after_a_restore_the_doubt_covers_all_that_the_backup_has_whatever_its_hosts_time() {
     let (place, office) = (tempfile::tempdir().unwrap(), Office::new());
     let now = SystemTime::now() + Duration::from_secs(3_600);
     let (restored_to, reached) = Ahead::back_up(place.path(), now);
     let new = restore(place.path(), &format!("--at {restored_to}"));
-    assert!(nanos(&office.seal(&new, "").json()["doubt_until"]) >= reached.as_nanos());
+    let doubt_until = Timestamp::from_nanos(nanos(&office.seal(&new, "").json()["doubt_until"]));
+    assert!((reached..reached + Span::from_secs(600)).contains(&doubt_until), "{doubt_until}");
 
     new.run(&format!("backup --to {}", office.path("next"))).succeeds();
     drop(new);
@@ -256,7 +286,7 @@ impl Ahead {
         let repository = Repository::new(Arc::new(location), None);
         meridian_fleet::block_on(Writer::new(&repository, &source).catch_up()).unwrap();
         for path in crate::archive::objects(place) {
-            fs::File::open(path).unwrap().set_modified(now + Duration::from_secs(9)).unwrap();
+            fs::File::open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
         }
         (source.opened() + Span::from_secs(1), source.0)
     }
