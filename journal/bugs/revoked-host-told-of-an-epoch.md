@@ -25,3 +25,4 @@ They know only the file on their own host, so they went on believing it. Now the
 **The test.** `a_revoked_host_tells_separate_masters_of_no_epoch_and_revokes_nobody`.
 
 **What is left.** A master that misses the command, or loses its disk, believes the host until it gets the file or the command is repeated. So do all if the command has no `ntp.key`. It names those that it could not tell.
+By a tester's reading, one that misses the lifting of a revocation disbelieves that survivor until the next `cert revoke` of any node, even with the new file. It still tells it the time and the counts.

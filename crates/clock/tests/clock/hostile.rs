@@ -1,8 +1,9 @@
 //! Datagrams that are broken, forged or replayed.
 
 use cmac::{Cmac, Mac};
-use meridian_clock::ntp::{Dropped, Packet};
-use meridian_time::Span;
+use meridian_clock::follower::Follower;
+use meridian_clock::ntp::{Dropped, Key, Mode, Packet, WireTime};
+use meridian_time::{Monotonic, Span};
 use rand::Rng;
 
 use crate::world::{World, key};
@@ -123,4 +124,26 @@ fn two_masters_that_sign_nonsense_neither_move_nor_stop_the_clock() {
         }
     }
     assert!(world.diagnostics().dropped.implausible > 0);
+}
+
+/// Whether a master takes a time for its source's from someone who has seen the request, and has no key.
+fn takes_a_forged_answer(key: Option<Key>) -> bool {
+    let mut follower = Follower::new(key.clone(), Span::from_millis(500), 1);
+    let request = follower.poll_transmit(Monotonic::ZERO).unwrap();
+    let origin = Packet::decode(&request, key.as_ref()).unwrap().transmit;
+    let (receive, transmit) = (WireTime(1), WireTime(1));
+    let forged =
+        Packet { mode: Mode::Server, stratum: 1, origin, receive, transmit, ..Packet::request(0) };
+    follower.receive(&forged.encode(None), Monotonic::from_nanos(9)).is_some()
+}
+
+#[test]
+fn a_master_that_has_its_sources_key_takes_no_forged_answer() {
+    assert!(!takes_a_forged_answer(Some(key())));
+}
+
+#[test]
+#[should_panic(expected = "it takes the forged time")]
+fn known_bug_a_master_that_asks_its_source_with_no_key_takes_a_forged_answer() {
+    assert!(!takes_a_forged_answer(None), "it takes the forged time");
 }
