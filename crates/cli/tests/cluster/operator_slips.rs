@@ -29,6 +29,23 @@ fn a_node_that_has_lost_its_disk_is_not_created_again() {
     assert_eq!(hosts.balances(OPERATOR), [90, 110]);
 }
 
+/// A cluster whose other hosts have yet to start looks the same.
+#[test]
+#[should_panic(expected = "it is created again")]
+fn known_bug_a_node_is_created_again_while_all_who_know_better_are_down() {
+    let is_created = {
+        let mut hosts = start();
+        hosts.pay(1);
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        hosts.destroy("node1");
+        hosts.run("node1", "node --name node1 --create").fails(1, "start it without --create");
+        ["node0", "node2"].into_iter().for_each(|node| hosts.power_off(node));
+        hosts.cluster.fleet.kill_all().unwrap();
+        hosts.run("node1", "node --name node1 --create").0.status.success()
+    };
+    assert!(!is_created, "it is created again");
+}
+
 /// Only the masters of a node's own region remember it.
 #[test]
 fn a_node_of_a_lost_region_is_not_created_again() {
