@@ -37,7 +37,7 @@ A verdict rests on reading unless its reason gives a measurement. The reader wen
 | The masters' oracle leaves out a reading that is cut off. | Not looser. | The ledger refuses by it. It counts as a refusal, and its interval is still checked. |
 | A smear's wait may be 76 ms, where its first limit was 70. | Not looser than a release. | The test is new, and 0.5.0 misordered that story. The limit is now derived: two ways of 30 ms and two covers of 8. |
 | A strong read at home may take 175% of a round trip, where its first limit was 125. | Not looser than a release. | The test is new. The wait for far regions makes 150 the least, and two round trips in turn would still fail it. |
-| Under hidden steps a transfer may wait 110 ms, where 0.5.0 kept under 80. | **The system.** | It waits 108 ms among three regions. That is the price of ordering regions by measurement. |
+| Under hidden steps a transfer may wait 110 ms, where 0.5.0 kept under 80. | **The system. Put back.** | It waits 108 ms among three regions, which is the price of ordering them by measurement. A `known_bug_` test in `series.rs` has the old bound. |
 | `such_steps_keep_order_while_the_regions_do_not_hear_each_other` expected the second region to refuse. Nobody had listed this. | The system. Mended. | In 0.5.0 both served, and both do again. The second is slower while it is cut off, and the oracle now orders its readings too. |
 | `restarting-together` is caught by a story, and not by the seeds. | The test was wrong. | That test looks only for a wrong order, and a region that is far off now counts as silent. So the mistake stops a region, and the story fails on that. |
 | Four planted mistakes, three models, their unit tests and one proof by two runs were deleted. | Gone. | Their rules are gone. The stories stay, and each misses another planted mistake. |
@@ -48,9 +48,12 @@ A verdict rests on reading unless its reason gives a measurement. The reader wen
 | A hold for zero names its owner, a denied opening's stand-in denies it, `token revoke` takes the place of `cert renew`, and a split sink is refused. | The tests were wrong. | Each rested on a bug that was mended. The guard that `cert renew` reached has a test of its own. |
 | Two tests of comparing loads in `health.rs` were deleted. | Gone. | So are the comparisons. |
 | `a_step_just_as_a_region_sets_its_clocks…` asks a booking only of masters that were set before the step. | The test was wrong. | The others had passed by not being set yet. They must now be in doubt, and the oracle judges the other region's step. |
-| A known bug of a region without its sources got other shapes, and another lost its call of `settle`. | The tests were wrong. | The first left no quorum. The half with `settle` is now a passing test. |
+| A known bug of a region without its sources got other shapes, and another lost its call of `settle`. | Not looser. | The first has its old shape back, beside the mended ones. The half with `settle` is now a passing test. |
 | Three tests of `missed_epochs.rs` and `resizing.rs` set their scene in another way. | Not looser. | The old ways now heal, or are refused. The assertions are the same. |
 | A rejection's story uses the limit on wide draws, and a late copy's runs without `FreshCredit`. | Not looser. | The old rejection is gone, and the new one is asserted. The safeguard would keep the second story from its subject. |
 | Three stories expected a region without a quorum to refuse, and now expect it to be slowed. | Stricter. | It must serve, and in order. Being slowed does not count as having recovered. The refusal keeps its story, with a longer cut. |
 | The masters' oracle excuses a jumped clock for as long as its node is paused. | The test was wrong. | The excuse ends once the samples from before the jump are gone, and a paused node replaces none. |
 | `a_bound_that_ages_too_slowly…` ages its naive bounds from before the outage. | The test was wrong. | Later agreements are already aged by the real rule. Its assertions are the same. |
+| The test of a disk that another program fills no longer waits for a failed write. | The test was wrong. | The node may see the disk fill, and then no write fails. That form stays for all else that it asserted. A second takes the inodes, and must meet a failed write. |
+| A flood of callers under a limit on data is a known bug at 448 MiB. | Stricter. | The passing test at the wider limit stays. |
+| Beside a stopped group, other requests must be quick after 3 s, where the first limit was 2. | The system, by choice. | The tests are new, and check as many seconds as before. A read is now set aside only after 1.5 s, since doing so sooner made an overload collapse more often. |
