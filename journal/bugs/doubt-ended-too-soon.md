@@ -12,7 +12,8 @@
 | Two of three are suspended in turn. | Mending the clock dropped the steps. | It takes its peers'. |
 | An upgrade from 0.5.0 while a step is awaited. | The file has no sums, so all regions seemed to have come equally far. | The step counts as one that no region can prove it has had. |
 
-At first each step was allowed all that a region could have missed. One slow answer of a source then excused 14 ms on real processes, so now only steps that are small enough count.
+At first each step was allowed all that a region could have missed. One slow answer of a source then excused 14 ms on real processes, and so did the errors of wide sources. Now only a step counts that the region could have missed before its own last one, and errors excuse at most half of the smallest.
+A common step still ends the doubt about one that could have been missed, since all sources are taken to step in the same order.
 Masters that did not serve also counted when others compared their steps, and no longer do.
 
 **The cost.** Leased reads and `Now` wait for all regions until `master --settle`, after a region is added to a cluster whose sources have ever stepped, after such an upgrade, and after steps that differ.

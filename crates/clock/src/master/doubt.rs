@@ -48,28 +48,31 @@ struct Run {
     smallest: Span,
     /// In measuring them.
     errors: Span,
+    /// The largest that it can have missed before the last of them.
+    unseen: Span,
 }
 
 impl Run {
-    /// The most of them that a master can have missed, which sees any step over `unseen`.
-    fn hidden_in(self, unseen: Span) -> Span {
-        unseen * i64::from(if self.smallest <= unseen { self.count } else { 0 })
+    /// The most of them that another master can have missed before its own last step.
+    fn hidden_from(self, other: Self) -> Span {
+        other.unseen * i64::from(if self.smallest <= other.unseen { self.count } else { 0 })
     }
 }
 
 impl Steps {
     /// Returns whether it counts.
-    pub fn add(&mut self, step: Span, error: Span) -> bool {
+    pub fn add(&mut self, step: Span, error: Span, unseen: Span) -> bool {
         self.slipped += step;
         let counts = self.slipped.abs() > HELD_MAX;
         if counts {
             let size = self.slipped.abs();
-            let Run { count, smallest, errors } =
+            let Run { count, smallest, errors, .. } =
                 if self.is_awaited() { self.run } else { Run { smallest: size, ..Run::default() } };
             self.run = Run {
                 count: count.saturating_add(1),
                 smallest: smallest.min(size),
                 errors: errors + error,
+                unseen,
             };
             self.sum += self.slipped;
             self.awaited = std::mem::take(&mut self.slipped).abs();
@@ -96,6 +99,7 @@ impl Steps {
                 count: said.iter().map(|it| it.run.count).min().unwrap_or_default(),
                 smallest: said.iter().map(|it| it.run.smallest).max().unwrap_or_default(),
                 errors: said.iter().map(|it| it.run.errors).min().unwrap_or_default(),
+                unseen: said.iter().map(|it| it.run.unseen).min().unwrap_or_default(),
             },
         }
     }
@@ -202,12 +206,18 @@ impl Master {
                 && gap(own, theirs).is_none()
                 && own.width() + theirs.width() < awaited
         };
-        // Either may have mismeasured each step, and missed those of the other's that are small enough.
+        // Either may have missed those of the other's steps that are small enough. Otherwise no error may hide a whole step.
         let ends_alike = |it: &FarReport| {
-            let theirs = it.unseen.unwrap_or_default();
-            let missed = run.hidden_in(theirs) + it.steps.run.hidden_in(unseen);
-            let errors = HELD_MAX + run.errors + it.steps.run.errors;
-            (it.steps.sum - sum).abs() <= errors + missed.max(unseen).max(theirs)
+            let theirs = it.steps.run;
+            let missed = run.hidden_from(theirs) + theirs.hidden_from(run);
+            let errors =
+                HELD_MAX + run.errors + theirs.errors + unseen.max(it.unseen.unwrap_or_default());
+            let most = if missed > Span::ZERO {
+                missed + errors
+            } else {
+                errors.min(run.smallest.ppm(500_000))
+            };
+            (it.steps.sum - sum).abs() <= most
         };
         let is_alike = |it: &FarReport| (it.offset - self.source.offset).abs() <= OFFSETS_APART_MAX;
         match self.planted.is(Mistake::TrustsLikeOffsets) {
@@ -253,7 +263,7 @@ impl Master {
 fn small_steps_add_up_and_a_step_that_is_undone_still_counts() {
     let after = |micros: &[i64]| {
         let mut steps = Steps::default();
-        micros.iter().for_each(|&it| _ = steps.add(Span::from_micros(it), Span::ZERO));
+        micros.iter().for_each(|&it| _ = steps.add(Span::from_micros(it), Span::ZERO, Span::ZERO));
         (steps.travel.as_micros(), steps.awaited.as_micros())
     };
     assert_eq!(after(&[400, -400, 400]), (0, 0));

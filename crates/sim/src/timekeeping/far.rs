@@ -315,6 +315,28 @@ fn steps_that_differ_between_regions_leave_the_doubt() -> Ending {
     Ok(())
 }
 
+/// The sources are so wide that the errors add up to that step, or later so wide that it could have been missed.
+#[test]
+fn common_steps_do_not_end_the_doubt_about_a_step_that_was_never_hidden() -> Ending {
+    for (during, later) in [(1_500, 25), (25, 5_000)] {
+        let mut run = begin_with(3, 2, true, None)?;
+        let widen = |run: &mut Run, by| {
+            run.masters.hosts.iter_mut().for_each(|it| it.source.reach = (micros(by), micros(by)));
+            run.run_for(secs(30))
+        };
+        widen(&mut run, during)?;
+        for (hosts, by) in [(0..3, 14), (0..6, 1_000), (0..6, -1_000)] {
+            run.step_sources(hosts, millis(by));
+            run.run_for(secs(6))?;
+        }
+        widen(&mut run, later)?;
+        widen(&mut run, 25)?;
+        run.run_for(secs(150))?;
+        assert!(run.is_in_doubt(), "{during} and then {later} µs");
+    }
+    Ok(())
+}
+
 #[test]
 fn masters_that_set_their_clocks_await_the_step_that_their_peers_await() -> Ending {
     for how in ["empty disk", "away during it", "jump of the counter"] {
