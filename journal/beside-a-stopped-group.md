@@ -18,10 +18,12 @@ The record cannot tell a read that had to wait from one that was kept out. So we
 Twelve nodes of one lane ran on six cores, with 24 groups in three regions. `peak` ran at 120,000/s on 10M wallets. One region was cut off, and one disk hung for 16 s.
 A read counts as healthy only if no transfer for a stopped group ever named its wallets.
 
-| | before | after |
+| two runs each | before | after |
 |---|---|---|
-| healthy transfers missed, of 1.6M | 158,116 | 421 |
-| healthy reads missed, of 210,000 | 49,795 | 61 |
+| healthy transfers missed, of 1.6M | 158,116 and 233,962 | 37 and 39 |
+| healthy reads missed, of 210,000 | 49,795 and 64,575 | 1,392 and 1,326 |
+
+Those that are still missed were sent in the first 6 s. Both builds sometimes took 2 s longer to work off the backlog afterwards, when the client had kept using the hung node. We did not trace that.
 
 [The bug's entry](bugs/stopped-group-sheds-healthy-ones.md) lists the causes. The first needs a lane that leads several groups, so the run at full size did not have it.
 The load generator's backlog holds a whole deadline's requests up to 105,000 a second for each sender. That run had 133,000, so it was full only if over 79% waited, which we cannot rule out for seconds 353 and 354.
