@@ -20,7 +20,7 @@ pub struct Profile {
     /// A shorter time keeps less money moving, so more is declined.
     pub starving: Span,
     /// The latency that admission aims for. It is well above a healthy commit, so that the window
-    /// grows whenever there is room, and well below every timeout.
+    /// grows whenever there is room, and well below every timeout. Far regions stretch it.
     pub admitted_latency: Span,
     /// Sweeps pass over a slow request for this long after each look at it. Across regions a busy lane has
     /// thousands, and to look at them all in every sweep would make them slower still.

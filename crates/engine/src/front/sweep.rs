@@ -30,6 +30,7 @@ impl Front {
                 lane.order.pause_haste(&lane.turn, timing::HASTE_WARY);
             }
         }
+        self.admission.follow_distance(lane.peers.health.farthest_region);
         let new_leaders = std::mem::take(&mut lane.peers.routes.new_leaders);
         self.admission.count_new_leaders(lane.turn.now, new_leaders);
         if new_leaders > 0 {

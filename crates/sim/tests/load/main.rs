@@ -2,6 +2,7 @@
 
 mod bench;
 mod contention;
+mod far_regions;
 mod no_room;
 mod overload;
 mod real_clients;

@@ -55,6 +55,11 @@ const STUCK_PER_ROOM: usize = 3;
 /// No request counts as more than one such part of a lane's room.
 const HEAVIEST_SHARE: usize = 64;
 
+/// A hold takes three round trips between regions. A window that aimed for less would never grow.
+const TARGET_ROUND_TRIPS: i64 = 5;
+/// A distance that was first measured in an overload has the queue in it.
+const TARGET_MAX: Span = Span::from_secs(3);
+
 pub enum AdmissionDecision {
     Start,
     Queue,
@@ -71,6 +76,8 @@ struct Queue<T> {
 
 pub struct Admission<T> {
     profile: Profile,
+    /// The latency that the windows aim for.
+    target: Span,
     requests_max: usize,
     weight_max: u32,
     /// What may be under way in the lane, and in one window, whatever the leaders have shown.
@@ -110,6 +117,7 @@ impl<T> Admission<T> {
         };
         Self {
             profile,
+            target: profile.admitted_latency,
             requests_max,
             weight_max: (requests_max / HEAVIEST_SHARE) as u32,
             free: free_within(requests_max, UNDER_WAY_FREE),
@@ -240,6 +248,12 @@ impl<T> Admission<T> {
         None
     }
 
+    /// `round_trip` is the usual one to the farthest region.
+    pub fn follow_distance(&mut self, round_trip: Span) {
+        self.target =
+            (round_trip * TARGET_ROUND_TRIPS).clamp(self.profile.admitted_latency, TARGET_MAX);
+    }
+
     /// At a high rate a lane fills before a failover ends. A refused request would come back much later than one that waits here.
     pub fn make_room(&mut self, now: Monotonic) {
         self.roomy_until = now + WAIT_MAX;
@@ -311,7 +325,10 @@ impl<T> Admission<T> {
         if is_strained {
             self.strain.add(since, now, most);
         }
-        let free = UNDER_WAY_FREE / if self.strain.at(now) > most { 2 } else { 1 };
+        // The same rate keeps more under way where commits take longer.
+        let usual = self.profile.admitted_latency.as_micros() as usize;
+        let free = UNDER_WAY_FREE * self.target.as_micros() as usize / usual;
+        let free = free / if self.strain.at(now) > most { 2 } else { 1 };
         self.free = free_within(self.requests_max, free);
     }
 
@@ -363,7 +380,7 @@ impl<T> Admission<T> {
     #[inline]
     pub fn finish(&mut self, now: Monotonic, seat: Seat, token: TokenId) {
         self.change(token, |it| it.under_way -= seat.weight());
-        self.windows[seat.window.index()].finish(now, seat.weight(), self.profile.admitted_latency);
+        self.windows[seat.window.index()].finish(now, seat.weight(), self.target);
         self.hint.count_answer(now);
     }
 
@@ -400,7 +417,7 @@ impl<T> Admission<T> {
         let per_room = if self.is_light(token) { HELD_PER_ROOM } else { 1 };
         let has_room = self.windows[self.aside.index()].under_way() < room * per_room;
         let window = &mut self.windows[seat.window.index()];
-        window.count_finished(now, seat.weight(), self.profile.admitted_latency);
+        window.count_finished(now, seat.weight(), self.target);
         if has_room {
             window.abandon(seat.weight());
             seat.window = self.aside;
@@ -437,7 +454,7 @@ impl<T> Admission<T> {
 
     fn filling(&mut self, now: Monotonic, window: WindowId) -> (usize, usize) {
         let window = &mut self.windows[window.index()];
-        (window.under_way(), window.size(now, self.profile.admitted_latency))
+        (window.under_way(), window.size(now, self.target))
     }
 
     fn is_stalled(&self, now: Monotonic, window: WindowId) -> bool {
