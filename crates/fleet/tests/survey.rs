@@ -2,8 +2,8 @@
 
 use meridian_api::pb::group_status::Role;
 use meridian_api::pb::{GroupStatus, NodeStatus};
-use meridian_cluster::LocalLayout;
-use meridian_fleet::Survey;
+use meridian_cluster::{LocalLayout, Shape};
+use meridian_fleet::{Goal, Survey};
 
 /// Node 0 leads term 5 with these voters, and node 1 is in term 6.
 fn leader(voters: &[u32], leader_of_6: Option<u32>) -> Option<u16> {
@@ -45,4 +45,20 @@ fn advice() -> String {
 #[test]
 fn no_release_is_advised_of_an_emptied_disk() {
     assert!(advice().contains("no recovering replica's disk was emptied"));
+}
+
+#[test]
+fn no_group_counts_as_led_while_no_node_serves_although_its_leader_could_commit() {
+    let shape = Shape { shards: 1, groups: Some(1), ..Shape::default() };
+    let cluster = LocalLayout { shape, ..LocalLayout::default() }.found(".".as_ref(), 1000);
+    let topology = cluster.topology();
+    for serving in [true, false] {
+        let role = Role::Leader.into();
+        let leader = GroupStatus { role, voters: vec![0, 1, 2], ..GroupStatus::default() };
+        let mut nodes = vec![Ok(NodeStatus { serving, ..NodeStatus::default() }); 3];
+        nodes[0] = Ok(NodeStatus { serving, groups: vec![leader], ..NodeStatus::default() });
+        let survey = Survey { cluster: &cluster, topology: &topology, nodes };
+        assert_eq!(survey.stopped_groups().is_empty(), serving);
+        assert_eq!(survey.shortfall(Goal::Led).is_none(), serving);
+    }
 }

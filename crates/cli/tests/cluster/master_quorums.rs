@@ -269,6 +269,7 @@ fn assert_pays_after_an_old_drain(last_step: impl Fn(&mut Hosts)) {
     hosts.wait_for(Goal::Settled);
     ["node0", "node2", "node4"].into_iter().for_each(|it| hosts.power_off(it));
     last_step(&mut hosts);
+    assert_eq!(hosts.file(OPERATOR).retired_regions(), [0].into());
     hosts.pay(1);
 }
 
@@ -291,6 +292,8 @@ fn a_region_that_an_earlier_release_drained_is_left_out_once_its_nodes_are_revok
 fn status_fails_while_no_node_serves_and_a_drained_region_is_left_out_without_the_time() {
     assert_pays_after_an_old_drain(|hosts| {
         stop_the_first_regions_masters(hosts);
+        let others = ["master3", "master4", "master5"];
+        others.iter().for_each(|it| hosts.cluster.fleet.pause(it).unwrap());
         let surveyor = hosts.surveyor();
         eventually("none serves", || {
             surveyor.survey().nodes.iter().flatten().all(|it| !it.serving)
@@ -298,6 +301,7 @@ fn status_fails_while_no_node_serves_and_a_drained_region_is_left_out_without_th
         hosts.run(OPERATOR, "status").fails(1, "shards cannot commit");
         hosts.run(OPERATOR, "status --wait led --timeout-s 1").fails(1, "after 1 s");
         hosts.run(OPERATOR, "move-masters").succeeds();
+        others.iter().for_each(|it| hosts.cluster.fleet.resume(it).unwrap());
     });
 }
 
