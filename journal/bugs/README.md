@@ -30,6 +30,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [long-answers-far-apart](long-answers-far-apart.md): strong journals and audits were always refused between far regions.
 - [memory-that-stays](memory-that-stays.md) †: memory that stayed.
 - [waits-for-a-stopped-group](waits-for-a-stopped-group.md): four waits that no rule in the healthy group can end.
+- [stuck-writes-fill-a-healthy-window](stuck-writes-fill-a-healthy-window.md): writes that wait for a stopped group still keep out healthy ones. It is open.
 - [idle-group-served-no-stale-read](idle-group-served-no-stale-read.md): the last replica of an idle group served no stale read.
 - [declined-draws-kept-the-turn](declined-draws-kept-the-turn.md) †: a declined refund kept its original's turn.
 - [half-applied-marks](half-applied-marks.md): what a write-off left half applied was told wrongly.

@@ -7,4 +7,5 @@ mod overload;
 mod real_clients;
 mod recovery;
 mod stopped_group;
+mod stuck_writes;
 mod wide_transfers;

@@ -14,17 +14,17 @@ const HUNG: NodeId = 1;
 /// It has no replica of a stopped group.
 const FRONT: NodeId = 4;
 
-struct Stage {
-    world: World,
+pub struct Stage {
+    pub world: World,
     rng: SmallRng,
     /// By group.
-    wallets: Vec<Vec<WalletId>>,
-    hung_at: Timestamp,
+    pub wallets: Vec<Vec<WalletId>>,
+    pub hung_at: Timestamp,
 }
 
 impl Stage {
     /// Lanes are small, so that a light load fills them.
-    fn new(hardware: Option<Hardware>) -> Result<Self, Violation> {
+    pub fn new(hardware: Option<Hardware>) -> Result<Self, Violation> {
         let mut shape =
             Shape { nodes: 7, groups: 14, hardware, real_store: false, ..Shape::default() };
         shape.limits.requests = 2_048;
@@ -43,12 +43,12 @@ impl Stage {
         Ok(Self { hung_at: Timestamp::MAX, world, rng: SmallRng::seed_from_u64(1), wallets })
     }
 
-    fn hang(&mut self) {
+    pub fn hang(&mut self) {
         self.hung_at = self.world.now();
         self.world.inject(Fault::SlowDisk { node: HUNG, length: FOR_GOOD });
     }
 
-    fn groups(&self, are_stopped: bool) -> Vec<usize> {
+    pub fn groups(&self, are_stopped: bool) -> Vec<usize> {
         let stops = |group: &usize| {
             let nodes = &self.world.topology().placement[*group].wanted;
             (nodes.contains(&DEAD) && nodes.contains(&HUNG)) == are_stopped
@@ -56,38 +56,38 @@ impl Stage {
         (0..self.wallets.len()).filter(stops).collect()
     }
 
-    fn wallet_in(&mut self, groups: &[usize]) -> WalletId {
+    pub fn wallet_in(&mut self, groups: &[usize]) -> WalletId {
         *self.wallets[*groups.choose(&mut self.rng).unwrap()][1..].choose(&mut self.rng).unwrap()
     }
 
     /// The first wallet of a group that the front leads. No draw gives it.
-    fn merchant(&self) -> (usize, WalletId) {
+    pub fn merchant(&self) -> (usize, WalletId) {
         let group = (0..).find(|&it| self.world.leader_of(it) == Some(FRONT)).unwrap() as usize;
         (group, self.wallets[group][0])
     }
 
-    fn operation(&mut self, kind: Kind) -> Transfer {
+    pub fn operation(&mut self, kind: Kind) -> Transfer {
         Transfer::of_kind(self.rng.random(), None, kind, None, Memo::default()).unwrap()
     }
 
-    fn payment(&mut self, payers: &[usize], payees: &[usize]) -> Request {
+    pub fn payment(&mut self, payers: &[usize], payees: &[usize]) -> Request {
         let payer = self.wallet_in(payers);
         let payee = std::iter::repeat_with(|| self.wallet_in(payees)).find(|&it| it != payer);
         self.payment_of(payer, payee.unwrap())
     }
 
-    fn payment_of(&mut self, payer: WalletId, payee: WalletId) -> Request {
+    pub fn payment_of(&mut self, payer: WalletId, payee: WalletId) -> Request {
         let transfer = Transfer::new(self.rng.random(), None, legs(payer, payee), None, "".into());
         Request::Transfer(transfer.unwrap())
     }
 
-    fn ask(&mut self, request: Request) -> usize {
+    pub fn ask(&mut self, request: Request) -> usize {
         self.world.ask(Endpoint { node: FRONT, lane: 0 }, request).expect("it is up")
     }
 
     /// `send` is called in each millisecond, and returns the calls that need nothing of a stopped group.
     /// From 3 s after the fault on, each of those must be quick.
-    fn assert_unhindered(
+    pub fn assert_unhindered(
         &mut self,
         seconds: i64,
         mut send: impl FnMut(&mut Self) -> Vec<usize>,
