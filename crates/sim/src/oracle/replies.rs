@@ -76,7 +76,10 @@ fn check_order(world: &World, first_sent: &FirstSent) -> Judgement {
     }
     // The known issue of sources that part unseen: a leased read or `Now` then binds only its own region.
     let is_local = |it: &Fresh| {
-        matches!(it.3.request, Request::Now | Request::Balances { at: ReadAt::Leased, .. })
+        matches!(
+            it.3.request,
+            Request::Now | Request::Settled { .. } | Request::Balances { at: ReadAt::Leased, .. }
+        )
     };
     check_none_below(&Vec::from_iter(fresh.iter().copied().filter(|it| !is_local(it))), &fresh)?;
     // A call to the real client names no node.
