@@ -57,3 +57,5 @@ A verdict rests on reading unless its reason gives a measurement. The reader wen
 | The test of a disk that another program fills no longer waits for a failed write. | The test was wrong. | The node may see the disk fill, and then no write fails. That form stays for all else that it asserted. A second takes the inodes, and must meet a failed write. |
 | A flood of callers under a limit on data is a known bug at 448 MiB. | Stricter. | The passing test at the wider limit stays. |
 | Beside a stopped group, other requests must be quick after 3 s, where the first limit was 2. | The system, by choice. | The tests are new, and check as many seconds as before. A read is now set aside only after 1.5 s, since doing so sooner made an overload collapse more often. |
+| Where sources part unseen, the ledger's oracle excuses a read of settled balances as it does a leased read. | The test was wrong. | That read is a leased one, and the new excuse had left it out. Seeds 4200000369 and 4200000966 showed that. It still binds its own region, and no seed below 4,000,000,000 is judged otherwise. |
+| An outside check of a power cut just after `--create` wipes a running cluster's disks to get new founders. | The test was wrong. | The masters remember those nodes, so `--create` is now refused and nothing is ever confirmed. With the masters' files wiped too, it passes. |
