@@ -337,6 +337,22 @@ fn common_steps_do_not_end_the_doubt_about_a_step_that_was_never_hidden() -> End
     Ok(())
 }
 
+/// The second region was without its sources, so it could have missed the first's step. In fact that has yet to reach it.
+#[test]
+#[should_panic(expected = "out of order")]
+fn known_bug_a_common_step_ends_the_doubt_about_one_that_could_have_been_missed() {
+    let mut run = begin_with(3, 2, true, None).unwrap();
+    run.step_sources(0..3, millis(14));
+    run.lose_sources(3..6, secs(40));
+    run.run_for(secs(60)).unwrap();
+    for by in [1_000, -1_000] {
+        run.step_sources(0..6, millis(by));
+        run.run_for(secs(6)).unwrap();
+    }
+    let ending = run.run_for(secs(300));
+    assert!(ending.is_ok(), "local answers are out of order: {ending:?}");
+}
+
 #[test]
 fn masters_that_set_their_clocks_await_the_step_that_their_peers_await() -> Ending {
     for how in ["empty disk", "away during it", "jump of the counter"] {

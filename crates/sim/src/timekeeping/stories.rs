@@ -146,7 +146,7 @@ impl Run {
         }
     }
 
-    fn lose_sources(&mut self, hosts: std::ops::Range<usize>, length: Span) {
+    pub(super) fn lose_sources(&mut self, hosts: std::ops::Range<usize>, length: Span) {
         let returns = self.now() + length;
         self.masters.hosts[hosts].iter_mut().for_each(|it| it.source.lost_until = returns);
     }
