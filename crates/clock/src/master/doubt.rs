@@ -4,7 +4,7 @@
 //! taken the same steps and their offsets are alike, since the covers hold the rest. Otherwise a master is *in doubt*.
 //!
 //! Say region A's sources step by 8 ms. Its masters then *await* that step in B, and all regions are in doubt. That ends when
-//! B's have booked as much. If B could have missed the step, it lasts until a larger one, or until an operator settles it.
+//! B's have booked as much. If B could have missed the step, it lasts until B's book it too, or until an operator settles it.
 //! A master that sets its clock awaits what those whom it follows do. So does a new region, if their sources have ever stepped.
 //! `models/doubt.pml` has these rules.
 
@@ -44,36 +44,21 @@ pub(crate) struct Steps {
 /// The steps that it has seen since it last awaited none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Run {
-    count: u16,
     smallest: Span,
     /// In measuring them.
     errors: Span,
-    /// The largest that it can have missed before the last of them.
-    unseen: Span,
-}
-
-impl Run {
-    /// The most of them that another master can have missed before its own last step.
-    fn hidden_from(self, other: Self) -> Span {
-        other.unseen * i64::from(if self.smallest <= other.unseen { self.count } else { 0 })
-    }
 }
 
 impl Steps {
     /// Returns whether it counts.
-    pub fn add(&mut self, step: Span, error: Span, unseen: Span) -> bool {
+    pub fn add(&mut self, step: Span, error: Span) -> bool {
         self.slipped += step;
         let counts = self.slipped.abs() > HELD_MAX;
         if counts {
             let size = self.slipped.abs();
-            let Run { count, smallest, errors, .. } =
+            let Run { smallest, errors } =
                 if self.is_awaited() { self.run } else { Run { smallest: size, ..Run::default() } };
-            self.run = Run {
-                count: count.saturating_add(1),
-                smallest: smallest.min(size),
-                errors: errors + error,
-                unseen,
-            };
+            self.run = Run { smallest: smallest.min(size), errors: errors + error };
             self.sum += self.slipped;
             self.awaited = std::mem::take(&mut self.slipped).abs();
             self.travel += self.awaited;
@@ -96,10 +81,8 @@ impl Steps {
                 .filter(|_| awaited.len() >= honest)
                 .unwrap_or_default(),
             run: Run {
-                count: said.iter().map(|it| it.run.count).min().unwrap_or_default(),
                 smallest: said.iter().map(|it| it.run.smallest).max().unwrap_or_default(),
                 errors: said.iter().map(|it| it.run.errors).min().unwrap_or_default(),
-                unseen: said.iter().map(|it| it.run.unseen).min().unwrap_or_default(),
             },
         }
     }
@@ -206,18 +189,11 @@ impl Master {
                 && gap(own, theirs).is_none()
                 && own.width() + theirs.width() < awaited
         };
-        // Either may have missed those of the other's steps that are small enough. Otherwise no error may hide a whole step.
+        // No error may hide a whole step, and one that a region could have missed may yet be on its way.
         let ends_alike = |it: &FarReport| {
-            let theirs = it.steps.run;
-            let missed = run.hidden_from(theirs) + theirs.hidden_from(run);
-            let errors =
-                HELD_MAX + run.errors + theirs.errors + unseen.max(it.unseen.unwrap_or_default());
-            let most = if missed > Span::ZERO {
-                missed + errors
-            } else {
-                errors.min(run.smallest.ppm(500_000))
-            };
-            (it.steps.sum - sum).abs() <= most
+            let unseen = unseen.max(it.unseen.unwrap_or_default());
+            let errors = HELD_MAX + run.errors + it.steps.run.errors + unseen;
+            (it.steps.sum - sum).abs() <= errors.min(run.smallest.ppm(500_000))
         };
         let is_alike = |it: &FarReport| (it.offset - self.source.offset).abs() <= OFFSETS_APART_MAX;
         match self.planted.is(Mistake::TrustsLikeOffsets) {
@@ -263,7 +239,7 @@ impl Master {
 fn small_steps_add_up_and_a_step_that_is_undone_still_counts() {
     let after = |micros: &[i64]| {
         let mut steps = Steps::default();
-        micros.iter().for_each(|&it| _ = steps.add(Span::from_micros(it), Span::ZERO, Span::ZERO));
+        micros.iter().for_each(|&it| _ = steps.add(Span::from_micros(it), Span::ZERO));
         (steps.travel.as_micros(), steps.awaited.as_micros())
     };
     assert_eq!(after(&[400, -400, 400]), (0, 0));

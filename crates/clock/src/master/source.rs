@@ -98,7 +98,7 @@ impl Source {
         let spread = self.spread();
         self.offset += by;
         self.doubt += error;
-        if self.steps.add(by, error, self.missed[0].max(self.missed[1])) {
+        if self.steps.add(by, error) {
             self.counted = Some(now);
         }
         let (mut least, mut most) = (self.others.0 + by - error, self.others.1 + by + error);

@@ -339,18 +339,36 @@ fn common_steps_do_not_end_the_doubt_about_a_step_that_was_never_hidden() -> End
 
 /// The second region was without its sources, so it could have missed the first's step. In fact that has yet to reach it.
 #[test]
-#[should_panic(expected = "out of order")]
-fn known_bug_a_common_step_ends_the_doubt_about_one_that_could_have_been_missed() {
+fn common_steps_do_not_end_the_doubt_about_a_step_that_could_have_been_missed() -> Ending {
+    let mut run = begin_with(3, 2, true, None)?;
+    run.step_sources(0..3, millis(14));
+    run.lose_sources(3..6, secs(40));
+    run.run_for(secs(60))?;
+    for by in [1_000, -1_000] {
+        run.step_sources(0..6, millis(by));
+        run.run_for(secs(6))?;
+    }
+    run.run_for(secs(300))?;
+    assert!(run.is_in_doubt());
+    Ok(())
+}
+
+/// To the masters it looks like the story above. Here the step has reached the second region while that was blind.
+#[test]
+#[should_panic(expected = "still in doubt")]
+fn known_bug_a_step_that_a_region_has_missed_keeps_all_in_doubt() {
     let mut run = begin_with(3, 2, true, None).unwrap();
     run.step_sources(0..3, millis(14));
     run.lose_sources(3..6, secs(40));
-    run.run_for(secs(60)).unwrap();
+    run.run_for(secs(39)).unwrap();
+    run.step_sources(3..6, millis(14));
+    run.run_for(secs(21)).unwrap();
     for by in [1_000, -1_000] {
         run.step_sources(0..6, millis(by));
         run.run_for(secs(6)).unwrap();
     }
-    let ending = run.run_for(secs(300));
-    assert!(ending.is_ok(), "local answers are out of order: {ending:?}");
+    run.run_for(secs(300)).unwrap();
+    assert!(!run.is_in_doubt(), "they are still in doubt");
 }
 
 #[test]

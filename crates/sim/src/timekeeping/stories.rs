@@ -524,10 +524,12 @@ fn a_late_step_that_could_have_hidden_keeps_order() -> Ending {
         assert!(run.widest_cover() < millis(2 * by.abs() + 10), "{}", run.widest_cover());
         run.step_sources(5..10, millis(by));
         run.run_for(secs(10))?;
-        // A larger step shows that the earlier one has arrived too.
         run.step_sources(0..10, secs(1));
         run.run_for(secs(40))?;
         assert!(run.masters.status(0).unwrap().is_absorbing);
+        // A larger step does not show that the earlier one has arrived too, so that takes the operator's word.
+        run.settle();
+        run.run_for(secs(40))?;
         assert!((0..10).all(|it| !run.masters.status(it).unwrap().awaits_step));
         Ok::<_, Violation>(())
     };
