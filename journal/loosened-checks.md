@@ -59,3 +59,4 @@ A verdict rests on reading unless its reason gives a measurement. The reader wen
 | Beside a stopped group, other requests must be quick after 3 s, where the first limit was 2. | The system, by choice. | The tests are new, and check as many seconds as before. A read is now set aside only after 1.5 s, since doing so sooner made an overload collapse more often. |
 | Where sources part unseen, the ledger's oracle excuses a read of settled balances as it does a leased read. | The test was wrong. | That read is a leased one, and the new excuse had left it out. Seeds 4200000369 and 4200000966 showed that. It still binds its own region, and no seed below 4,000,000,000 is judged otherwise. |
 | An outside check of a power cut just after `--create` wipes a running cluster's disks to get new founders. | The test was wrong. | The masters remember those nodes, so `--create` is now refused and nothing is ever confirmed. With the masters' files wiped too, it passes. |
+| `a_late_step_that_could_have_hidden…` settled the masters before it asked that they await nothing. | The system was at fault. | That left the check nearly empty, so it is put back. Two of its four stories meet it, and two are known bugs. All four still check the order. |

@@ -36,6 +36,7 @@ This page has the rest. Most of it comes from reading the code or from one run, 
 | A node refuses most requests for a group with two disks at over 400 ms. | At 500 ms, twelve transfers in turn were all confirmed. |
 
 ## Checks that are missing or weak
+- An outside check of a rider after a write-off no longer gets its second transfer to ride, probably since a credit must now be fresh. `a_last_copy_outlives_a_rider…` has that story in the simulator only.
 - `restart.pml` finds no fault with `FORGETS_RESTARTS` among five trusted masters, and [cannot at any size](loosened-checks.md). So that rule rests on [argument](trusted-masters.md) alone.
 - In the test of a few starved payers, seed 9 serves 59% of the merchant's reads, and the listed bug does not explain it.
 - The simulator's books are mostly too small to have parts, so few seeds crash or rot beside them.

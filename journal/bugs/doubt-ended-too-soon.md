@@ -16,6 +16,6 @@ At first each step was allowed all that a region could have missed. One slow ans
 A step that a blind region has missed looks the same as one that is yet to reach it, so now none is allowed. Errors excuse at most half of the smallest step.
 Masters that did not serve also counted when others compared their steps, and no longer do.
 
-**The cost.** Leased reads and `Now` wait for all regions until `master --settle`, after a region is added to a cluster whose sources have ever stepped, after such an upgrade, and after steps that differ or that a region has missed. `a_late_step_that_could_have_hidden…` asked that a larger step end such doubt. It now settles first, and `known_bug_a_step_that_a_region_has_missed…` keeps the old demand.
+**The cost.** Leased reads and `Now` wait for all regions until `master --settle`, after a region is added to a cluster whose sources have ever stepped, after such an upgrade, and after steps that differ or that a region has missed. `a_late_step_that_could_have_hidden…` asked that a larger step end such doubt. That still holds after lost sources. After a reboot or a power cut it does not, so `known_bug_a_late_step_after…` keep that demand. `known_bug_a_step_that_a_region_has_missed…` has a step that is never seen.
 
 **The tests.** `a_region_that_is_added_before_a_step…`, `a_region_that_is_added_during_a_step…`, `steps_that_differ_between_regions…`, `common_steps_do_not_end_the_doubt…`, `masters_that_set_their_clocks_await…` and `a_file_of_the_last_release…`. `models/doubt.pml` has the first two rows as `ADDED` and `UNLIKE`.

@@ -4,7 +4,7 @@
 //! taken the same steps and their offsets are alike, since the covers hold the rest. Otherwise a master is *in doubt*.
 //!
 //! Say region A's sources step by 8 ms. Its masters then *await* that step in B, and all regions are in doubt. That ends when
-//! B's have booked as much. If B could have missed the step, it lasts until B's book it too, or until an operator settles it.
+//! B's have booked as much. If B could have missed the step, it lasts until the sums agree after a larger one, or an operator settles it.
 //! A master that sets its clock awaits what those whom it follows do. So does a new region, if their sources have ever stepped.
 //! `models/doubt.pml` has these rules.
 

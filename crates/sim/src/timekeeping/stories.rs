@@ -514,37 +514,55 @@ fn a_region_that_has_lost_all_its_disks_waits_to_hear_another() -> Ending {
 }
 
 /// Region 1 cannot tell a step that is yet to come from one that hid in its drift, or in the distance to region 0.
+/// Returns whether any master still awaits a step at the end.
+fn take_a_late_step(
+    by: i64,
+    blind: fn(&mut Run),
+    mistake: Option<Mistake>,
+) -> Result<bool, Violation> {
+    let mut run = begin(2, true, mistake)?;
+    run.step_sources(0..5, millis(by));
+    blind(&mut run);
+    run.run_for(secs(200))?;
+    assert!(run.widest_cover() < millis(2 * by.abs() + 10), "{}", run.widest_cover());
+    run.step_sources(5..10, millis(by));
+    run.run_for(secs(10))?;
+    run.step_sources(0..10, secs(1));
+    run.run_for(secs(40))?;
+    assert!(run.masters.status(0).unwrap().is_absorbing);
+    Ok((0..10).any(|it| run.masters.status(it).unwrap().awaits_step))
+}
+
+const HOLDOVER: fn(&mut Run) = |run| run.lose_sources(5..10, secs(40));
+const REBOOT: fn(&mut Run) = |run| run.reboot(5..10);
+const POWER_CUT: fn(&mut Run) = |run| {
+    run.run_for(secs(1)).unwrap();
+    run.reboot(0..10);
+};
+
 #[test]
 fn a_late_step_that_could_have_hidden_keeps_order() -> Ending {
-    let play = |by, blind: fn(&mut Run), mistake| {
-        let mut run = begin(2, true, mistake)?;
-        run.step_sources(0..5, millis(by));
-        blind(&mut run);
-        run.run_for(secs(200))?;
-        assert!(run.widest_cover() < millis(2 * by.abs() + 10), "{}", run.widest_cover());
-        run.step_sources(5..10, millis(by));
-        run.run_for(secs(10))?;
-        run.step_sources(0..10, secs(1));
-        run.run_for(secs(40))?;
-        assert!(run.masters.status(0).unwrap().is_absorbing);
-        // A larger step does not show that the earlier one has arrived too, so that takes the operator's word.
-        run.settle();
-        run.run_for(secs(40))?;
-        assert!((0..10).all(|it| !run.masters.status(it).unwrap().awaits_step));
-        Ok::<_, Violation>(())
-    };
-    let holdover: fn(&mut Run) = |run| run.lose_sources(5..10, secs(40));
-    let reboot: fn(&mut Run) = |run| run.reboot(5..10);
-    let power_cut: fn(&mut Run) = |run| {
-        run.run_for(secs(1)).unwrap();
-        run.reboot(0..10);
-    };
-    for (by, blind) in [(14, holdover), (-14, holdover), (14, reboot), (-25, power_cut)] {
-        let misordered = play(by, blind, Some(Mistake::TrustsLikeOffsets)).unwrap_err();
+    let stories =
+        [(14, HOLDOVER, true), (-14, HOLDOVER, true), (14, REBOOT, false), (-25, POWER_CUT, false)];
+    for (by, blind, must_leave_the_doubt) in stories {
+        let misordered = take_a_late_step(by, blind, Some(Mistake::TrustsLikeOffsets)).unwrap_err();
         assert_eq!(misordered.check, Check::Clock);
-        play(by, blind, None)?;
+        let is_awaited = take_a_late_step(by, blind, None)?;
+        assert!(!(is_awaited && must_leave_the_doubt), "a step of {by} ms is still awaited");
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "still awaited")]
+fn known_bug_a_late_step_after_a_reboot_keeps_all_in_doubt() {
+    assert!(!take_a_late_step(14, REBOOT, None).unwrap(), "the step is still awaited");
+}
+
+#[test]
+#[should_panic(expected = "still awaited")]
+fn known_bug_a_late_step_after_a_power_cut_keeps_all_in_doubt() {
+    assert!(!take_a_late_step(-25, POWER_CUT, None).unwrap(), "the step is still awaited");
 }
 
 /// To every master it looks like the first run above.
